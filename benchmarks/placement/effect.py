@@ -1,19 +1,20 @@
-"""Separates what placement, replication and repair each gain, on running clusters of equal capacity.
+"""Separates what placement, the standby epoch and repair each gain, on running clusters of equal capacity.
 
-Every configuration loses the same clusters, drawn from the inventory's probabilities. With repair off and no standbys,
+Every configuration loses the same clusters, drawn from the inventory's probabilities. With repair off and one epoch,
 the measured coverage must equal the coverage that the placement predicts.
 Run it as `python -m benchmarks.placement.effect`.
 """
 
 import argparse
 import asyncio
-import itertools
 import random
 import statistics
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+
+from msgspec.structs import replace
 
 import ridethrough
 from benchmarks.main_job import trials
@@ -46,9 +47,10 @@ def predict_coverage(pipeline, assignments, failed):
     return sum_value(pipeline.outputs[0].operator) / sum(values.values())
 
 
-def run_configuration(settings, seed, arguments):
+def run_configuration(settings, standby_epoch, seed, arguments):
     with tempfile.TemporaryDirectory() as directory:
-        pipeline, inventory = workload = trials.write_workload(Path(directory), seed, arguments.generator)
+        pipeline, inventory = trials.write_workload(Path(directory), seed, arguments.generator)
+    workload = replace(pipeline, standby_epoch=standby_epoch), inventory
     draws, failure_share = draw_failures(inventory, arguments.draws, seed)
     placements = []
 
@@ -73,29 +75,27 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     trials.add_workload_options(parser)
     parser.add_argument("--draws", type=int, default=8, help="faults per seed")
-    parser.add_argument("--standby-budget", type=float, default=0.2)
     parser.add_argument("--processes", type=int, default=4, help="clusters that run at once")
     arguments = parser.parse_args()
     configurations = [
-        PlacerSettings(solver=solver, standby_budget=budget, repair=repair)
-        for repair, solver, budget in itertools.product(
-            (False, True), ("spread", "auto"), (0, arguments.standby_budget)
-        )
+        (PlacerSettings(solver=solver, repair=repair), standby_epoch)
+        for repair in (False, True)
+        for solver, standby_epoch in (("spread", "never"), ("auto", "never"), ("auto", "always"))
     ]
     has_failed = False
-    print("repair solver standbys | expected loss without standbys | sampled loss | LCS mean, worst | prediction error")
+    print("repair solver standby | the primary's expected loss | sampled loss | LCS mean, worst | prediction error")
     with ProcessPoolExecutor(arguments.processes) as pool:
         jobs = [
-            [pool.submit(run_configuration, item, seed, arguments) for seed in arguments.seeds]
+            [pool.submit(run_configuration, *item, seed, arguments) for seed in arguments.seeds]
             for item in configurations
         ]
-        for settings, futures in zip(configurations, jobs, strict=True):
+        for (settings, standby_epoch), futures in zip(configurations, jobs, strict=True):
             expected, sampled, lost, errors = zip(*(row for job in futures for row in job.result()[0]), strict=True)
             violations = [message for job in futures for message in job.result()[1]]
-            is_predicted = not settings.repair and not settings.standby_budget
+            is_predicted = not settings.repair and standby_epoch == "never"
             has_failed |= bool(violations) or (is_predicted and max(errors) > 1e-9)
             print(
-                f"{settings.repair!s:6} {settings.solver:6} {settings.standby_budget:.1f} | "
+                f"{settings.repair!s:6} {settings.solver:6} {standby_epoch:6} | "
                 f"{statistics.mean(expected):.3%} | {statistics.mean(sampled):.3%} | "
                 f"{statistics.mean(lost):.3f}, {max(lost):.3f} | {f'{max(errors):.1e}' if is_predicted else '-'} | "
                 f"{len(lost)} faults, {len(violations)} violations {violations[:1] or ''}",

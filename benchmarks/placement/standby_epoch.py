@@ -1,4 +1,4 @@
-"""Measures the joint solver for a primary and a standby epoch, which no placer runs yet.
+"""Measures the joint solver for a primary and a standby epoch, offline.
 
     taskset -c 0 python -m benchmarks.placement.standby_epoch plan [WORKLOAD ...] [--seeds N ...] [--output DIRECTORY]
     taskset -c 0 python -m benchmarks.placement.standby_epoch repair [WORKLOAD ...]

@@ -170,7 +170,6 @@ class VirtualCluster:
                 solve_time_limit_s=3600.0,  # never reached, so no result depends on the real clock
                 repair=self.schedule.repair,
                 max_linked_workers=self.schedule.max_linked_workers,
-                standby_budget=self.schedule.standby_budget,
                 rebalance_delay_s=self.schedule.rebalance_delay,
             ),
         )

@@ -90,7 +90,6 @@ class Schedule:
     subscriber_count: int = 1
     has_declared_rates: bool = False
     repair: bool = True
-    standby_budget: float = 0.0
     standby_epoch: str = "never"  # of both pipelines
     rebalance_delay: float = 5.0
     max_linked_workers: int = 2000
@@ -129,7 +128,7 @@ def draw_schedule(seed, is_long=False):
         subscriber_count=choose_weighted({1: 6, 2: 3, 3: 1}),
         has_declared_rates=generator.random() < 0.3,
         repair=generator.random() < 0.9,
-        standby_budget=choose_weighted({0.0: 4, 0.5: 1}),
+        standby_epoch=choose_weighted({"never": 4, "always": 1}),
         rebalance_delay=choose_weighted({0.3: 1, 5.0: 2}),
         has_external_store=generator.random() < 0.4,
         latency=choose_weighted({0.0003: 5, 0.003: 4, 0.015: 1}),

@@ -122,7 +122,7 @@ def enumerate_value(problem, is_live):
     return np.average(qualities, weights=[graph.pipeline.weight for graph in problem.graphs])
 
 
-def enumerate_loss(problem, clusters, standbys=None):
+def enumerate_loss(problem, clusters):
     """Return the expected loss as a sum over every failure state."""
     risks = (*problem.inventory.clusters, *problem.inventory.failure_domains)
     probabilities = np.array([risk.failure_probability for risk in risks])
@@ -131,6 +131,6 @@ def enumerate_loss(problem, clusters, standbys=None):
         down = [-1] + [
             i for risk in itertools.compress(risks, state) for i in problem.inventory.find_clusters(risk.name)
         ]
-        is_live = ~np.isin(clusters, down) | ~np.isin(clusters if standbys is None else standbys, down)
+        is_live = ~np.isin(clusters, down)
         loss += np.where(state, probabilities, 1 - probabilities).prod() * (1 - enumerate_value(problem, is_live))
     return loss

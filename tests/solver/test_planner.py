@@ -189,8 +189,8 @@ for family in ("regional", "many-paths"):
     capacities = fail_clusters(problem, "power-0", "power-1")
     for solver in ("spread", "tree", "auto"):
         clusters = planner.plan(problem, solver=solver, time_limit=0.3).clusters
-    standbys = planner.choose_standbys(problem, clusters, problem.capacities, 0.05)
-    repaired = planner.repair(problem, clusters.astype("int32"), capacities, standbys)
+    planner.compute_failure_costs(problem, clusters)
+    repaired = planner.repair(problem, clusters.astype("int32"), capacities)
     repaired.flags.writeable = capacities.flags.writeable = False
     planner.rebalance(problem, repaired, capacities, time_limit=0.3)
     planner.plan(problem, previous=repaired, time_limit=0.3)

@@ -20,10 +20,6 @@ class PlacerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
     solver_thread_count: Annotated[int, msgspec.Meta(ge=1)] = 2
     # With False, a failed cluster's operators stay unassigned until it returns. This measures placement alone.
     repair: bool = True
-    # Capacity for standby operators, as a share of total demand. A standby leaf already holds its readings when it
-    # is promoted, which saves the replay. It is off because replay fits the deadline and standbys cost capacity and
-    # producer bandwidth; turn it on where producer links are too slow for replay. See journal/replication.md.
-    standby_budget: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     # Open the links that the loss of the main output's domain would need in advance. False saves those links.
     fallback_links: bool = True
     rebalance_delay_s: PositiveSeconds = 5.0  # time without a new epoch before a rebalance starts

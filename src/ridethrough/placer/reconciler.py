@@ -143,7 +143,7 @@ class Reconciler:
             rebalance_time = min(rebalance_time, self._rebalance_time)
         elif cause is CauseKind.PREPARATION:
             rebalance_time = self._rebalance_time
-        has_replicas = bool(state.specification.operator_keys or settings.standby_budget) and epoch.incarnations.any()
+        has_replicas = bool(state.specification.operator_keys) and epoch.incarnations.any()
         self._rebalance_time = rebalance_time
         self._standby_check_time = now + standby_delay if has_replicas else math.inf
         self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and _follows_reports(epoch) else math.inf

@@ -24,14 +24,8 @@ from ridethrough.solver.packing.shedding import fill_free_capacity, find_connect
 from ridethrough.solver.packing.standby_machines import warm_up_standbys
 from ridethrough.solver.packing.tight import search_ejections
 from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.repair.failover import complete_placement, repair
+from ridethrough.solver.repair.failover import complete_placement, repair, select_survivors
 from ridethrough.solver.repair.rebalancing import STEP_MOVE_LIMIT, search_step
-from ridethrough.solver.repair.standbys import (
-    choose_standbys,
-    compute_standby_loss,
-    is_standby_loss_exact,
-    promote_standbys,
-)
 from ridethrough.solver.search.budget import Budget
 from ridethrough.solver.search.concessions import search_objective
 from ridethrough.solver.search.flows.annealing import load_flow_kernels
@@ -45,13 +39,9 @@ __all__ = [
     "STEP_MOVE_LIMIT",
     "Solution",
     "WhatIfRow",
-    "choose_standbys",
-    "compute_standby_loss",
     "compute_what_if",
     "find_complete_placement",
-    "is_standby_loss_exact",
     "plan",
-    "promote_standbys",
     "rebalance",
     "repair",
     "warm_up",
@@ -81,7 +71,7 @@ def _extend_previous(
     problem: Problem, previous: IntArray, capacities: IntArray, required: BoolArray, budget: Budget
 ) -> IntArray:
     """Return a valid placement near `previous`: of the required operators, and of the others that fit."""
-    survivors = promote_standbys(problem, previous, np.full_like(previous, SHED), capacities)
+    survivors = select_survivors(problem, previous, capacities)
     clusters = complete_placement(problem, survivors, capacities)
     if (clusters != SHED)[required].all():
         return clusters

@@ -6,6 +6,7 @@ from ridethrough import repair_placement
 from ridethrough.model.documents.placement import Placement
 from ridethrough.placer.api.status import build_pipeline_statuses
 from ridethrough.placer.detection.membership import MembershipChange
+from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
@@ -19,7 +20,7 @@ def make_workload(seed, utilization=0.8):
     return make_grid_workload(seed, **sizes, cluster_count=10, machines=5, utilization=utilization)
 
 
-@pytest.mark.parametrize("settings", [{}, {"repair": False}, {"standby_budget": 0.1}])
+@pytest.mark.parametrize("settings", [{}, {"repair": False}])
 @pytest.mark.parametrize("seed", range(3))
 def test_every_worker_accepts_every_epoch_of_a_random_membership_history(seed, settings):
     rng, (pipeline, inventory) = np.random.default_rng(seed), make_workload(seed)
@@ -91,16 +92,14 @@ def test_a_cluster_fills_its_workers_in_subtree_order(seed):
         assert (np.diff(state.epoch.operator_slots[order[state.clusters[order] == cluster]]) >= 0).all()
 
 
-@pytest.mark.parametrize("utilization", [0.6, 0.85])
-def test_a_repair_leaves_no_standby_of_an_aggregate_in_a_domain_of_its_primary(utilization):
-    pipeline, inventory = make_workload(2, utilization)
-    state = make_state(pipeline, inventory, standby_budget=0.5)
-    domains = [set(item.domains) for item in inventory.clusters]
-    for cluster in range(10):
-        repaired = apply_change(state, MembershipChange(state.list_members([cluster])), standby_budget=0.5)
-        standbys = repaired.epoch.find_clusters(repaired.epoch.standby_slots)
-        for operator in np.flatnonzero((standbys >= 0) & state.specification.is_aggregate):
-            assert domains[standbys[operator]].isdisjoint(domains[repaired.clusters[operator]])
+def test_the_aggregates_standbys_of_a_stored_epoch_are_dropped():
+    state = make_state(*make_workload(2, 0.6))
+    slots = np.where(
+        state.specification.is_aggregate, (state.epoch.operator_slots + 25) % 50, state.epoch.standby_slots
+    )
+    stored = State(replace_epoch_fields(state.record, standby_slots=slots.astype(np.int32)), state.specification)
+    repaired = apply_change(stored, MembershipChange(state.list_members([0])))
+    assert repaired.shed_count == 0 and (repaired.epoch.standby_slots[state.specification.is_aggregate] < 0).all()
 
 
 def repair_offline(state, pipeline, inventory, successor):
@@ -119,18 +118,18 @@ def test_the_offline_repair_equals_the_placers_after_an_earlier_failure():
     assert repair_offline(state, pipeline, inventory, repaired) == expected
 
 
-@pytest.mark.parametrize(("utilization", "standby_budget"), [(0.5, 0), (0.5, 0.2), (0.9, 0)])
+@pytest.mark.parametrize("utilization", [0.5, 0.9])
 @pytest.mark.parametrize("seed", range(3))
-def test_the_offline_repair_and_the_what_if_table_predict_each_repair(seed, utilization, standby_budget):
+def test_the_offline_repair_and_the_what_if_table_predict_each_repair(seed, utilization):
     rng, (pipeline, inventory) = np.random.default_rng(seed), make_workload(seed, utilization)
-    state, settings = make_state(pipeline, inventory, standby_budget=standby_budget), {"standby_budget": standby_budget}
+    state = make_state(pipeline, inventory)
     for _ in range(3):
         problem, capacities = state.specification.problem, state.epoch.capacities
         for row in compute_what_if(problem, state.clusters, capacities, 5, context=state.repair_context):
             if members := state.list_members(inventory.find_clusters(row.name)):
-                repaired = apply_change(state, MembershipChange(members), **settings)
+                repaired = apply_change(state, MembershipChange(members))
                 expected = build_pipeline_statuses(repaired)[pipeline.name].assignments
                 assert repair_offline(state, pipeline, inventory, repaired) == expected
                 assert row.shed_operator_count == np.sum((state.clusters >= 0) & (repaired.clusters < 0))
         failed = state.list_members([rng.integers(10)]) | set(rng.integers(1, 51, 2).tolist())
-        state = apply_change(state, MembershipChange(failed), **settings)
+        state = apply_change(state, MembershipChange(failed))

@@ -29,15 +29,15 @@ def adjust_standbys(state, **settings):
     return state if placement is None else proposal.build_state(placement, state.epoch.number + 1, 0)[0]
 
 
-@pytest.mark.parametrize(("utilization", "standby_budget"), [(0.6, 0), (0.75, 0.3), (0.97, 0)])
+@pytest.mark.parametrize("utilization", [0.6, 0.75, 0.97])
 @pytest.mark.parametrize("seed", range(4))
-def test_running_standbys_fit_their_clusters_in_every_epoch(seed, utilization, standby_budget):
+def test_running_standbys_fit_their_clusters_in_every_epoch(seed, utilization):
     rng, (pipeline, inventory) = np.random.default_rng(seed), make_workload(seed, utilization)
-    states = [make_state(pipeline, inventory, standby_budget=standby_budget)]
+    states = [make_state(pipeline, inventory)]
     for cluster in rng.choice(10, 3, replace=False):
         change = MembershipChange(states[-1].list_members([cluster]))
-        states.append(apply_change(states[-1], change, standby_budget=standby_budget))
-        states.append(adjust_standbys(states[-1], standby_budget=standby_budget))
+        states.append(apply_change(states[-1], change))
+        states.append(adjust_standbys(states[-1]))
     for state in states:
         loads = compute_loads(state, pipeline)
         assert (loads <= state.epoch.capacities).all() and (loads == state.cluster_loads).all()

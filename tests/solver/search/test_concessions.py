@@ -16,7 +16,7 @@ from ridethrough.solver.problem import SHED, count_moves
 from ridethrough.solver.search.annealing import Annealer, build_instance
 from ridethrough.solver.search.budget import Budget
 from ridethrough.solver.search.concessions import SCHEDULE
-from ridethrough.solver.search.goal import ShortfallGoal
+from ridethrough.solver.search.goal import ShortfallGoal, compute_failure_costs
 from ridethrough.testbed.workload import make_grid_workload
 from tests.solver.instances import assert_valid, build_problem, fail_clusters, make_clusters, make_layers, make_star
 
@@ -111,5 +111,4 @@ def test_standbys_protect_the_value_whose_loss_is_a_shortfall():
     for problem, expected in zip(
         build_problems(star, replace(inventory, clusters=tuple(clusters))), (0, 1), strict=True
     ):
-        standbys = planner.choose_standbys(problem, np.array([0, 1, 2, 2]), problem.capacities, 1 / 3)
-        assert np.flatnonzero(standbys != SHED).tolist() == [expected]
+        assert compute_failure_costs(problem, np.array([0, 1, 2, 2])).argmax() == expected

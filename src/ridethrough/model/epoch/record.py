@@ -95,12 +95,11 @@ class EpochRecord:
         return np.where(slots == self.copy_slots, UNASSIGNED, slots)
 
     def compute_slot_loads(self, slot_range: slice) -> IntArray:
-        """Return the `units` on each slot of `slot_range`: of both epochs' operators, and of aggregates' standbys."""
+        """Return the `units` on each slot of `slot_range`: of both epochs' operators."""
         epoch, demands = self.epoch, self.get_demands()
         loads = np.zeros(slot_range.stop - slot_range.start, dtype=np.int64)
         _add_loads(loads, slot_range, epoch.operator_slots, demands)
         _add_loads(loads, slot_range, self.copy_slots, demands)
-        _add_loads(loads, slot_range, self._select_idle_standbys(), demands * self.is_aggregate)
         return loads
 
     def compute_machine_loads(self, slot_range: slice | None = None) -> IntArray:

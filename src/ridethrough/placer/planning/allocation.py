@@ -7,7 +7,7 @@ from functools import cached_property, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray, sum_by_index
+from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch
 from ridethrough.model.errors import PlacementRefusedError
 from ridethrough.placer.config import PlacerSettings
@@ -31,7 +31,6 @@ from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.repair.context import repair_pinned, select_repair, subtract_standbys
 from ridethrough.solver.repair.failover import repair_machines
-from ridethrough.solver.repair.standbys import remove_exposed_standbys
 
 # Moving an operator that has its own process costs as much as moving this many aggregates, plus one per second of load.
 PROCESS_MOVE_WEIGHT = 3.0
@@ -294,10 +293,6 @@ class Allocator:
             if (priorities * is_deferred).any():
                 free_capacity.subtract_copies(pair.find_aggregate_copies(slots, secondary_slots))
                 is_warm |= free_capacity.warm_standbys(standbys, priorities * is_deferred)[1]
-        if self._settings.standby_budget and secondary_slots is None:
-            chosen = self._choose_aggregate_standbys(slots, free_capacity.free_units)
-            budgeted = free_capacity.reserve_slots(chosen, demands.primary)
-            standbys = np.where(is_aggregate, budgeted, standbys)
         learners = np.where(learners == standbys, UNASSIGNED, learners)
         return Allocation(np.array([slots, standbys, learners]), is_warm, secondary_slots)
 
@@ -377,27 +372,6 @@ class Allocator:
 
     def _count_shared_risks(self, slots: IntArray, other_slots: IntArray) -> IntArray:
         return count_shared_risks(self.problem, self.find_clusters(slots), self.find_clusters(other_slots))
-
-    def _choose_aggregate_standbys(self, slots: IntArray, free_units: IntArray) -> IntArray:
-        """Return the slots of the standbys within `standby_budget`, each of which counts a whole demand."""
-        fleet, units, kept = self._fleet, self._specification.units, self.replicas.slots[STANDBY]
-        standbys = self.find_clusters(np.where(self._find_runnable(kept) & (kept != slots), kept, UNASSIGNED))
-        if self._change.failed:  # an adjustment replaces them
-            standbys = remove_exposed_standbys(self.problem, self.find_clusters(slots), standbys)
-        else:
-            budget = self._settings.standby_budget
-            standbys = planner.choose_standbys(self.problem, self.find_clusters(slots), self._capacities, budget)
-        loads = sum_by_index(slots, units, len(fleet.schedulable))
-        standbys = _limit_loads(np.where(self._specification.is_aggregate, standbys, UNASSIGNED), units, free_units)
-        chosen = np.full_like(slots, UNASSIGNED)
-        for operator in np.flatnonzero(standbys != UNASSIGNED).tolist():
-            cluster, slot = standbys[operator], kept[operator]
-            candidates = fleet.list_schedulable_slots(cluster)
-            if slot not in candidates or loads[slot] > fleet.capacities[cluster] // len(candidates):
-                slot = candidates[loads[candidates].argmin()]
-            chosen[operator] = slot
-            loads[slot] += units[operator]
-        return chosen
 
     def _translate_clusters(self, previous: Epoch, clusters: IndexArray) -> IntArray:
         indices = {name: index for index, name in enumerate(self._fleet.cluster_names)}

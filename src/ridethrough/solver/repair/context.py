@@ -9,8 +9,7 @@ from ridethrough.model.arrays import BoolArray, IntArray
 from ridethrough.solver.joint.failover import find_machines, find_swapped, retain_copies
 from ridethrough.solver.joint.instances import PRIMARY, STANDBY, find_copied
 from ridethrough.solver.problem import SHED, Problem
-from ridethrough.solver.repair.failover import complete_placement, repair
-from ridethrough.solver.repair.standbys import promote_standbys
+from ridethrough.solver.repair.failover import complete_placement, repair, select_survivors
 
 
 class RepairContext(msgspec.Struct, frozen=True):
@@ -124,7 +123,7 @@ class FailureRepair:
         """Return `compute_clusters() != SHED`, without the later steps of the repair if its first sheds nothing."""
         start, capacities = self._start, self._capacities
         problem = self._problem.pin_operators(np.where(self._find_pinned(start), start, SHED))
-        survivors = promote_standbys(problem, start, np.full_like(start, SHED), capacities)
+        survivors = select_survivors(problem, start, capacities)
         is_placed: BoolArray = complete_placement(problem, survivors, capacities) != SHED
         return is_placed if is_placed.all() else self.compute_clusters() != SHED
 

@@ -27,7 +27,6 @@ from ridethrough.solver.packing.tight import search_ejections
 from ridethrough.solver.problem import SHED, Problem, count_moves
 from ridethrough.solver.repair.refinement import refine_repair
 from ridethrough.solver.repair.repacking import repair_packing
-from ridethrough.solver.repair.standbys import promote_standbys
 
 MOVE_LIMIT = 0.1  # survivors that a repair may move without shedding, as a share of all operators
 _SUBTREE_SHARE = 0.3
@@ -146,9 +145,14 @@ def _restore_operators(problem: Problem, clusters: IntArray, capacities: IntArra
     return None
 
 
-def repair(
-    problem: Problem, previous: IntArray, capacities: IntArray, standbys: IntArray | None = None, *, refine: bool = True
-) -> IntArray:
+def select_survivors(problem: Problem, clusters: IntArray, capacities: IntArray) -> IntArray:
+    """Return `clusters` without the operators that can no longer run there, or no longer fit."""
+    survivors = np.where(problem.find_runnable(clusters, capacities), clusters, SHED).astype(np.int64)
+    evict_overflow(problem, survivors, capacities, np.zeros(problem.operator_count, bool))
+    return survivors
+
+
+def repair(problem: Problem, previous: IntArray, capacities: IntArray, *, refine: bool = True) -> IntArray:
     """Return a valid placement for the live `capacities` that is near `previous`, or `previous` itself.
 
     It first maximizes the value kept, then minimizes the expected loss. Every placed operator is on a placed path from
@@ -159,9 +163,7 @@ def repair(
     capacities = np.array(capacities, np.int64)
     if problem.resources is not None:
         return complete_placement(problem, previous, capacities)
-    if standbys is None:
-        standbys = np.full(problem.operator_count, SHED)
-    survivors = promote_standbys(problem, previous, standbys, capacities)
+    survivors = select_survivors(problem, previous, capacities)
     is_placed = survivors != SHED
     is_intact = np.array_equal(survivors, previous) and np.array_equal(find_connected(problem, is_placed), is_placed)
     clusters, move_limit = survivors, int(MOVE_LIMIT * problem.operator_count)
