@@ -18,6 +18,7 @@ from ridethrough.placer.epochs.specification import Specification, compile_pipel
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.ownership.epoch import build_ownership_state
 from ridethrough.placer.planning.proposal import Proposal
+from ridethrough.solver.joint import failover
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
@@ -155,17 +156,32 @@ def test_a_rebalance_restores_the_protection_after_a_return(paired_state):
     assert_accepted(restored)
 
 
-def test_the_preparation_of_that_rebalance_already_runs_the_new_copies(monkeypatch):
+def test_the_preparation_of_that_rebalance_announces_the_moves_of_both_epochs(monkeypatch):
     monkeypatch.setattr(planned, "MAX_UNPREPARED_MOVES", 0)
     returned = fail_and_return(make_paired_state(1))
     proposal = Proposal(returned, returned.specification, MembershipChange(cause=CauseKind.REBALANCE), SETTINGS)
-    _, _, preparation = planned._plan_preparation(
+    solution, _, preparation = planned._plan_preparation(
         returned, proposal, proposal.rebalance_placement(np.zeros(1, np.uint8))
     )
     prepared = preparation.build_state(preparation.previous_clusters, returned.epoch.number + 1, 0)[0]
-    assert np.array_equal(prepared.epoch.operator_slots, returned.epoch.operator_slots)
-    assert enumerate_worst_case(prepared) > enumerate_worst_case(returned) + 0.05
-    assert_accepted(prepared)
+    target = proposal.build_state(solution, prepared.epoch.number + 1, 0)[0]
+    assert np.array_equal(get_slots(prepared), get_slots(returned))
+    assert np.array_equal(
+        list(map(prepared.epoch.apply_moves, prepared.epoch.list_expected_moves())), get_slots(target)
+    )
+
+
+def test_a_repair_that_displaces_many_copies_restarts_only_the_top_ones(monkeypatch):
+    state = make_paired_state(1)
+    is_leaf, counts = state.specification.problem.is_leaf, []
+    for limit in (1000, 0):
+        monkeypatch.setattr(failover, "_MAX_NEW_LINKS", limit)
+        repaired = fail_clusters(state, state.main_domain)
+        counts.append(np.sum(repaired.record.is_copied & (state.pair != repaired.pair[1]).all(axis=0) & is_leaf))
+        assert repaired.record.is_copied[state.specification.main_output]
+        proposal = Proposal(repaired, repaired.specification, MembershipChange(cause=CauseKind.ADJUSTMENT), SETTINGS)
+        assert proposal.adjust_placement(checks_standbys=True) is None
+    assert counts[0] > counts[1] == 0
 
 
 def test_the_history_counts_no_move_for_an_operator_whose_copy_takes_over():

@@ -121,6 +121,7 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
     inherited_digest: bytes = b""  # of the epoch that `inherited_placement` names
     # The standby epoch's `operator_slots`. A pipeline without a standby epoch has the same slots in both.
     secondary_slots: IndexArray | None = None
+    next_secondary_slots: IndexArray | None = None  # like `next_slots`, for that rebalance's standby epoch
     # Those for which an epoch of the previous placement still covers most sources. They skip urgent replays.
     surviving_pipelines: tuple[str, ...] = ()
 
@@ -215,7 +216,9 @@ class Epoch(msgspec.Struct, frozen=True, eq=False, kw_only=True):
 
     def list_expected_moves(self) -> list[IndexArray]:
         """Return the tables of moves whose links the nodes open in advance. UNASSIGNED stands for no move."""
-        return [moves for moves in (self.fallback_slots, self.next_slots) if moves is not None]
+        return [
+            moves for moves in (self.fallback_slots, self.next_slots, self.next_secondary_slots) if moves is not None
+        ]
 
     def apply_moves(self, moves: IndexArray) -> IndexArray:
         """Return `operator_slots` after one of `list_expected_moves`."""

@@ -30,7 +30,6 @@ PREPARATION_TIMEOUT = 300.0  # afterwards, the leader removes the learners and t
 MAX_PLANNING_ATTEMPTS = 4
 COMMIT_ALLOWANCE = 2.0  # from the readiness of a preparation's replicas to its planned epoch
 MAX_UNPREPARED_MOVES = 100  # their handshakes cost less than the replay that a preparation epoch causes
-MIN_EARLY_PROTECTION = 0.05  # of worst-case coverage; a smaller gain is not worth starting copies twice
 MAX_AWAITED_LINKS = 150  # of one client, which opens its spare links one by one
 
 
@@ -47,30 +46,22 @@ class Committer(Protocol):
     ) -> State | None: ...
 
 
-def _find_next_slots(epoch: Epoch, target: Epoch) -> IndexArray | None:
-    """Return `Epoch.next_slots` for the preparation of `target`, or None if its links need none."""
+def _find_next_slots(epoch: Epoch, target: Epoch) -> list[IndexArray]:
+    """Return the moves of each epoch of `target` from the primaries of `epoch`, or none if few instances are new."""
     if target.cause_kind is not CauseKind.REBALANCE or not np.array_equal(target.incarnations, epoch.incarnations):
-        return None
-    moves = np.where(target.operator_slots == epoch.operator_slots, UNASSIGNED, target.operator_slots)
-    return moves if np.count_nonzero(moves != UNASSIGNED) > MAX_UNPREPARED_MOVES else None
+        return []
+    tables = [slots for slots in (target.operator_slots, target.secondary_slots) if slots is not None]
+    moves = [np.where(slots == epoch.operator_slots, UNASSIGNED, slots) for slots in tables]
+    is_new = [(row != UNASSIGNED) & (row != epoch.get_operator_slots(True)) for row in moves]
+    return moves if np.any(is_new, axis=0).sum() > MAX_UNPREPARED_MOVES else []
 
 
-def _estimate_connection_time(epoch: Epoch) -> float:
-    """Return the seconds from the preparation `epoch` until the links of its moves are open. No node reports them."""
-    if epoch.next_slots is None:
+def _estimate_connection_time(moves: list[IndexArray]) -> float:
+    """Return the seconds from a preparation epoch until the links of `moves` are open. No node reports them."""
+    if not moves:
         return 0.0
-    destinations = epoch.next_slots[epoch.next_slots != epoch.get_operator_slots(True)]  # a copy's are open already
-    link_count = min(len(np.unique(destinations)), MAX_AWAITED_LINKS)
+    link_count = min(len(np.unique(moves)), MAX_AWAITED_LINKS)
     return ACTIVATION_PERIOD + LINK_UPDATE_SPREAD + link_count * SPARE_LINK_INTERVAL
-
-
-def _protects_earlier(base: State, target: State, trial: Proposal) -> bool:
-    """Return whether the standby epoch of `target` should start before the primary's moves, as it can after a join."""
-    if target.epoch.secondary_slots is None:
-        return False
-    trial.adopt_standby_epoch(target)
-    coverages = trial.build_state(trial.previous_clusters, base.epoch.number + 1, 0.0)[0].worst_case_coverages
-    return sum(coverages.values()) > sum(base.worst_case_coverages.values()) + MIN_EARLY_PROTECTION
 
 
 def _plan_preparation(
@@ -80,14 +71,11 @@ def _plan_preparation(
     for attempt in range(MAX_PLANNING_ATTEMPTS):
         target, _ = proposal.build_state(placement, base.epoch.number + 1, 0.0)
         handover, next_slots = plan_handover(base, target), _find_next_slots(base.epoch, target.epoch)
-        if not handover.conditions and next_slots is None:
+        if not handover.conditions and not next_slots:
             return placement, handover, None
         staged = tuple(item for item in target.epoch.deployments if item.name in handover.staged_pipelines)
         specification = base.specification.replace_staged(staged, target.specification.blobs)
-        create = partial(proposal.create_alternative, specification, MembershipChange(cause=CauseKind.PREPARATION))
-        preparation = create()
-        if next_slots is not None and _protects_earlier(base, target, create()):
-            preparation.adopt_standby_epoch(target)
+        preparation = proposal.create_alternative(specification, MembershipChange(cause=CauseKind.PREPARATION))
         preparation.next_slots = next_slots
         is_omitted = preparation.add_replicas(handover)
         omitted = {
@@ -146,11 +134,10 @@ async def prepare_change(
     if preparation is None:
         return base, placement
     state: State | None = base
-    opens_links = preparation.next_slots is not None
+    connection_seconds = _estimate_connection_time(preparation.next_slots)
     # An earlier epoch may have prepared it, but after any other cause, the leader would soon remove the learners.
-    if opens_links or preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
+    if connection_seconds or preparation.changes_replicas() or (base.is_preparing and not base.retains_preparation):
         state = await controller.commit_placement(base, preparation, preparation.previous_clusters)
-    connection_seconds = _estimate_connection_time(state.epoch) if state and opens_links else 0.0
     timeout = PREPARATION_TIMEOUT if proposal.is_background else REQUEST_TIMEOUT
     start_time = runtime.read_clock().monotonic
     async with transaction.yield_turn():

@@ -41,6 +41,7 @@ def adopt_running_workers(backup: State, running: EpochRecord | None, workers_pe
         fallback_slots=None,
         next_slots=None,
         secondary_slots=None,
+        next_secondary_slots=None,
     )
     return adopt_running_owners(State(dataclasses.replace(backup.record, epoch=merged), specification), running)
 

@@ -61,7 +61,7 @@ class Proposal:
         # By the bytes of a placement: the slots of its primaries, and the result of `Allocator.assign_replicas`.
         self._primary_slots: dict[bytes, IntArray] = {}
         self._replica_slots: dict[bytes, Allocation] = {}
-        self.next_slots: IndexArray | None = None  # of a preparation; see `Epoch`
+        self.next_slots: list[IndexArray] = []  # of a preparation, for the primary epoch and the standby; see `Epoch`
 
     def repair_placement(self) -> IntArray:
         base, prepared = self._base, None
@@ -151,11 +151,6 @@ class Proposal:
         has_terms = epoch.terms is not None  # an epoch of the first release has none
         return not (is_same and has_terms and epoch.staged_deployments == self._specification.staged)
 
-    def adopt_standby_epoch(self, target: State) -> None:
-        """Start the standby epoch of `target`, which has the same workers and operators, where its copies fit now."""
-        secondary_slots = target.epoch.get_operator_slots(True).astype(np.int64)
-        self._allocator.standby_epoch.adopt_standby_epoch(secondary_slots, target.is_paired, self._slots)
-
     def add_replicas(self, handover: Handover) -> BoolArray:
         """Make `previous_clusters` a placement that only adds replicas. Return the learners that do not fit."""
         replicas = self._allocator.assign_replicas(self._slots, handover.learner_slots, handover)
@@ -228,7 +223,8 @@ class Proposal:
             lower_bound=None if solution is None or solution.lower_bound is None else float(solution.lower_bound),
             solve_seconds=solution.solve_seconds if solution else 0.0,
             fallback_slots=self._inherit_fallback(clusters),
-            next_slots=self.next_slots,
+            next_slots=self.next_slots[0] if self.next_slots else None,
+            next_secondary_slots=self.next_slots[1] if len(self.next_slots) > 1 else None,
             **build_ownership_fields(base, specification, self._change, number, wall_time, {}),
         )
         epoch = replace(epoch, surviving_pipelines=list_surviving_pipelines(base.record if base else None, epoch))

@@ -55,12 +55,6 @@ class StandbyEpochPlanner:
         self.copy_clusters = np.where(self._specification.allows_standby_epoch, clusters, UNASSIGNED)
         self._is_copied = self.copy_clusters != UNASSIGNED
 
-    def adopt_standby_epoch(self, secondary_slots: IntArray, is_paired: BoolArray, slots: IntArray) -> None:
-        """Plan a later commit's standby epoch, of the pipelines `is_paired`, beside the present primaries `slots`."""
-        pair = self._find_clusters(np.stack([slots, np.where(is_paired, secondary_slots, slots)]))
-        self.adopt_copies(np.where(find_copied(self._problem, pair), pair[STANDBY], UNASSIGNED))
-        self._copy_slots = np.where(self._is_copied, secondary_slots, UNASSIGNED)
-
     def search_pair(
         self,
         slots: IntArray,

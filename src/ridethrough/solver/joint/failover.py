@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from ridethrough.solver.greedy import assign_in_order
+from ridethrough.solver.greedy import assign_in_order, find_backbone
 from ridethrough.solver.joint.instances import (
     PRIMARY,
     STANDBY,
@@ -25,7 +25,8 @@ from ridethrough.solver.problem import SHED, Problem, compute_flows
 from ridethrough.solver.repair.failover import repair, repair_machines
 
 _MIN_SWAP_GAIN = 0.01  # of coverage. A swap promotes every state's standby, which one leaf's machine does not justify.
-_MAX_NEW_LEAF_COUNT = 100  # more new copies would delay the primary's replay, so a later search adds them
+# If the displaced copies have more inputs, their handshakes would delay the primary. Only the top ones then restart.
+_MAX_NEW_LINKS = 200
 _MAX_SAFE_EXPOSURE = 0.99  # a cluster above it fails together with the primary's root
 
 
@@ -103,13 +104,13 @@ def retain_copies(
     limits = free.units if problem.resources is None else capacities - problem.compute_loads(primary)
     # The upper copies come first, because all copies upstream of one depend on it.
     is_upper, copies, exposures = is_copy & ~problem.is_leaf, np.full_like(primary, SHED), None
+    input_counts, link_count = np.maximum(np.diff(problem.topology.input_offsets), 1), 0
     for is_selected in (is_upper, is_copy & problem.is_leaf):
         copies = np.where(is_selected & ~is_displaced, standby, copies)
         evict_overflow(problem, copies, limits, is_upper)
         is_pending = is_selected & (copies == SHED)
-        is_pending[problem.density_order[(is_pending & ~is_upper)[problem.density_order]][:-_MAX_NEW_LEAF_COUNT]] = (
-            False
-        )
+        if (link_count := link_count + input_counts @ is_pending) > _MAX_NEW_LINKS:
+            is_pending &= find_backbone(problem, capacities, 1.0)
         if is_pending.any():
             exposures = _compute_exposures(problem, primary, is_copy) if exposures is None else exposures
             placed = _place_copies(problem, standby, is_pending, limits - problem.compute_loads(copies), exposures)
@@ -119,7 +120,7 @@ def retain_copies(
         packing = Packing(problem, capacities, np.full_like(primary, SHED))
         packing.limit_free_capacity(free.units, free.machines)
         packing.add_operators(np.where(is_upper, copies, SHED), packed)
-        packing.insert_all(is_upper, 0)
+        packing.insert_all(is_upper & (copies != SHED), 0)
         packing.add_operators(np.where(is_upper, SHED, copies), packed)
         copies, packed = packing.get_clusters(), np.where(free.is_counted, packed, packing.machines)
     # An operator needs no copy only if all that feed it have none.
