@@ -56,6 +56,11 @@ single changes cannot be ranked from this.
 **The threshold of 80% was a wrong guess.** It counts sources, while copies follow value. In the second row it was met in none of the three repairs.
 
 **The target of 0.02 is missed.** Each window until the repair loses 8.5%, and the commit came 330 to 370 ms after the fault. A pause of the root's cluster for 0.3 to 0.4 s lost 0.010 to 0.015, with no repair.
+With round trips of 40 ms, a crash lost 0.017 and a partition 0.043, and the root had no window below 91%.
+
+**At full size the first three changes were not enough:** 0.10, 0.50 and 0.24. The skip applied, and the surviving root's VM received no more frames than at rest. But its 20 workers keep its
+4 cores 55% busy, and after the activation all of them read their links up to 130 ms late, for 0.6 s. In a profile of a small fleet, the root's cluster used 44% more CPU time in the 0.8 s after a repair,
+and each of its workers opened about ten links. So a repair must open few links.
 
 ## Activation
 

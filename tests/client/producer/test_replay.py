@@ -11,6 +11,14 @@ from tests.dataplane import WINDOW, DataPlane
 from tests.pipelines import make_pipeline
 
 
+def send_windows(plane, count):
+    for seconds in range(1, count + 1):
+        plane.send_readings(range(4), [1.0] * 4)
+        plane.run_at(seconds)
+        plane.set_watermark(seconds)
+        plane.run_at(seconds + 0.01)
+
+
 @pytest.mark.parametrize(
     ("has_failed", "is_acknowledged", "expected_count"), [(False, False, 1), (False, True, 5), (True, False, 5)]
 )
@@ -28,11 +36,7 @@ def test_a_replay_waits_for_acknowledgements_unless_the_previous_worker_has_fail
     operators = (replace(pipeline.operators[0], kind="custom"), *pipeline.operators[1:])
     plane = DataPlane(replace(pipeline, operators=operators), 3, filter_message=filter_message)
     plane.assign_operators([0, 1, 1, 1])
-    for seconds in range(1, 6):
-        plane.send_readings(range(4), [1.0] * 4)
-        plane.run_at(seconds)
-        plane.set_watermark(seconds)
-        plane.run_at(seconds + 0.01)
+    send_windows(plane, 5)
     plane.delivered.clear()
     dropped_types.update(() if is_acknowledged else [Acknowledgement])
     plane.assign_operators(
@@ -54,11 +58,7 @@ def start_raw_leaves(monkeypatch, dropped_types):
         filter_message=lambda item: None if type(item) in dropped_types else item,
     )
     plane.assign_operators([0, 0, 1, 1])
-    for seconds in range(1, 4):
-        plane.send_readings(range(4), [1.0] * 4)
-        plane.run_at(seconds)
-        plane.set_watermark(seconds)
-        plane.run_at(seconds + 0.01)
+    send_windows(plane, 3)
     return plane
 
 
