@@ -9,7 +9,7 @@ from ridethrough.transport import messages
 from tests.simulation.test_evacuation import FLEET, Observation, list_evacuated, list_workers, pause_hosts, slow_down
 from tests.simulation.test_false_reports import falsify_messages
 from tests.simulation.test_regressions import is_member, run_script
-from tests.simulation.test_relay_monitors import list_removed
+from tests.simulation.test_relay_monitors import count_messages, list_removed
 
 LARGE_FLEET = FLEET | {
     "cluster_sizes": (9, 5, 2, 2, 2, 2),
@@ -134,3 +134,19 @@ def test_a_worker_that_no_placer_can_reach_remains_a_member_while_its_relay_repo
         assert not observation.list_causes() and list_linked(cluster) == CONTACTS
 
     run_script(cut_worker, **LARGE_FLEET)
+
+
+def test_a_crashed_domain_is_removed_in_one_epoch_without_dialing_its_workers(monkeypatch):
+    def kill_domain(cluster):
+        observation, hosts = Observation(cluster), list_workers(cluster, "c0", "c3", "c6", "c9")
+        processes, counts = [host.process for host in hosts], count_messages(monkeypatch)
+        for host in hosts:
+            cluster.network.crash_process(host, loses_power=False)
+        cluster.scheduler.run_for(0.1)
+        assert not any(is_member(cluster, process) for process in processes)
+        assert observation.list_causes() == [CauseKind.FAILURE]
+        assert not any(counts[messages.Probe, host] for host in hosts[2:8])
+        for host in hosts:
+            cluster.network.start_process(host)
+
+    run_script(kill_domain, **LARGE_FLEET | {"cluster_sizes": (9, 3, 3, *(4, 3, 3) * 3)})

@@ -232,6 +232,9 @@ class FailureDetector:
             worker.probe, worker.is_deferred = None, False
             self.lateness.handle_close(worker)
             self._check_worker(worker, now)
+            if worker.incarnation in self.links.contacts and not any(self._list_contact_links(worker)):
+                for key in sorted(self._list_neighbors(worker.incarnation) & self.suspects):  # no probe is awaited
+                    self._schedule_check(self._workers[key], now.monotonic)
 
     def advance(self, now: Instant) -> None:
         self._time = now.monotonic
@@ -262,6 +265,9 @@ class FailureDetector:
     def _count_links(self) -> tuple[int, int]:
         """Return the numbers of workers that are expected to connect, and that are connected."""
         return len(self.links.contacts or self.members), len(self.links.workers_by_link)
+
+    def _list_contact_links(self, worker: WorkerState) -> list[Link | None]:
+        return [self._workers[key].link for key in self._list_neighbors(worker.incarnation) & self.links.contacts]
 
     def _take_followers(self, worker: WorkerState) -> list[WorkerState]:
         followers, worker.followers = [item for item in worker.followers if item.incarnation in self._followers], []
@@ -401,7 +407,6 @@ class FailureDetector:
 
     def _check_probe(self, worker: WorkerState, now: Instant) -> None:
         """Send an unreported worker's probe if it is due, and apply its timeouts."""
-        contacts = self.links.contacts
         if worker.link is None and worker.probe is None:  # most omissions end before a handshake would
             worker.is_deferred, worker.probe = True, OpenProbe(0, now.monotonic)
         sent_time = worker.probe.time if worker.probe else now.monotonic
@@ -414,13 +419,14 @@ class FailureDetector:
         least, shared, own = self.lateness.compute_timeouts(worker, sent_time)
         if worker.is_deferred:  # it fails only with its group
             own = MAX_TIMEOUT + now.monotonic - sent_time
-        if worker.link is None and not all(map(self.get_link, self._list_neighbors(worker.incarnation) & contacts)):
-            shared = max(shared, 2 * least)  # it reconnects if it has survived the crash of its relays
+        contact_links = self._list_contact_links(worker) if worker.link is None else [worker.link]
+        if not all(contact_links):  # it reconnects if it has survived the crash of its relays
+            shared = max(shared, 2 * least)
         if not worker.is_alive or now.monotonic >= sent_time + own:
             self._fail_worker(worker, now.monotonic)
             return
         worker.liveness = Liveness.SUSPECT
-        is_overdue = now.monotonic >= sent_time + least
+        is_overdue = now.monotonic >= sent_time + least or not (is_due or any(contact_links))
         if worker.incarnation in self.members:
             self.suspects.add(worker.incarnation)
             if is_overdue:

@@ -17,6 +17,7 @@ from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, Evacuation, Sy
 from ridethrough.placer.detection.data_paths import LateLinks, PathVerifier
 from ridethrough.placer.detection.detector import FailureDetector
 from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, explain_lateness, split_clusters
+from ridethrough.placer.detection.lateness import find_moved_operators
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.detection.timeouts import HISTORY_HALF_LIFE
 from ridethrough.placer.epochs.state import State
@@ -73,7 +74,7 @@ class EvictionPolicy:
         self._eviction_time, self._next_time = now, now + EVICTION_INTERVAL * 2 ** self._total_count.get_value(now)
         self._total_count.add_amount(1, now)
         if previous and len(previous.operator_slots) == len(slots := epoch.operator_slots):
-            is_moved = (slots != previous.operator_slots) & (slots != UNASSIGNED)
+            is_moved = find_moved_operators(previous, epoch)
             clusters = split_clusters(epoch, epoch.incarnations)
             receivers = (clusters[index] for index in set(epoch.find_clusters(slots[is_moved]).tolist()))
             self._overloaded = self._overloaded.union(*(item for item in receivers if item.isdisjoint(self._late)))

@@ -3,15 +3,23 @@
 import math
 from collections.abc import Callable, Mapping
 
-import numpy as np
-
-from ridethrough.model.epoch import Epoch, EpochRecord
+from ridethrough.model.arrays import BoolArray
+from ridethrough.model.epoch import UNASSIGNED, Epoch, EpochRecord
 from ridethrough.placer.detection.cpu_load import CpuLoads
 from ridethrough.placer.detection.loading import MAX_LOADING_SECONDS, LoadingPeriods
 from ridethrough.placer.detection.suspicion import SLOW_SCORE
 from ridethrough.placer.detection.timeouts import MAX_TIMEOUT, SAFETY_FACTOR, Timeouts
 from ridethrough.placer.detection.workers import WorkerState
 from ridethrough.transport.messages import ACTIVATION_PERIOD, ProbeReply
+
+
+def find_moved_operators(previous: Epoch, epoch: Epoch) -> BoolArray:
+    """Return whether each operator's primary is on a worker that ran it in neither epoch of the `previous` commit."""
+    is_moved: BoolArray = epoch.operator_slots != UNASSIGNED
+    if len(previous.operator_slots) == len(is_moved):
+        for is_secondary in (False, True):
+            is_moved &= epoch.operator_slots != previous.get_operator_slots(is_secondary)
+    return is_moved
 
 
 class Lateness:
@@ -72,7 +80,7 @@ class Lateness:
         previous, self._epoch, self._members = self._epoch, epoch, members
         if previous is None or previous.placement != epoch.placement:  # otherwise no worker has work to do
             self._epoch_time = now
-        if previous is None or not np.array_equal(previous.operator_slots, epoch.operator_slots):
+        if previous is None or find_moved_operators(previous, epoch).any():
             self._move_time = now
 
     def record_reply(
