@@ -52,3 +52,28 @@ On 70 VMs [the root's cluster is the bottleneck](main-job-phases.md). This is co
 frames and 640 kB per window before compression, and 4 to 9 ms of CPU time. A stateful one sends as much again to its standby's cluster. Six such scans are 3.8 MB per window, or 300 Mbit/s, and about 0.45
 of that cluster's 4 cores. Each of them reads all metrics' means, so the wide workload has 1.4 MB for each. `difference` adds two small frames.
 One scan for all analytics of a tree would pay once, but they would be shed and fail together. It is not built; nor is forwarding only the metrics that are read.
+
+## `oscillation`
+
+It must cover 40,000 sources once a second, within 15%, and an evaluation has a few tens of milliseconds.
+
+| Option | Result |
+|---|---|
+| Transform every source in each evaluation | Not built: 97 ms for a span of 100 windows, several times per window |
+| A sliding DFT | Not built: its state has two numbers for each bin, and each window updates all of them. That is more work than one transform in ten windows. |
+| Analyze every source that is overdue, in a commit | The end of the warm-up, and each gap, blocked the process for 97 to 246 ms |
+| **Each commit analyzes a tenth of the sources, and an evaluation ranks the stored peaks** | 10 ms per commit and 0.9 ms per evaluation. The peaks are state, so a standby answers equally. |
+
+A Hann window, twofold padding and a parabola are within 3% on a complete span. Requiring a complete span would have blanked the output for `span_ms` after any
+lost window, so a fifth may be missing. Normalizing by the remaining weights was then wrong by up to 33%, because the trend and the negative frequency leak
+into the peak. A least-squares fit at the peak's frequency, for the rows with gaps, brought that within 15%.
+
+That fit then failed in two of five runs of the cluster test: beside the Nyquist frequency the sine vanishes, and noise of deviation 58 became an amplitude of 524.
+My property test had only signals, and only inside the stated band. Peaks now stay a cycle below that frequency, and the largest of 400,000 such amplitudes was 108.
+The same runs showed that the checker demanded 15% of entries that were pure noise, which no two estimators agree on. It now also allows ten standard errors.
+
+## CPU time with a standby epoch
+
+Two passes of `analytics_overhead`, in opposite orders, are in [the manual](../docs/analytics.md#operators-and-demands). The aggregates took 1.88 and 1.96 cores at the start of the passes, when the
+other benchmarks beside them were busiest, and 1.71 and 1.62 at the end. Each pass's first kind has its highest figure, `top_k` 2.37 and `estimate` 2.51: 26 and 28% above the run before it.
+Against the lowest baseline, those are 46 and 55%. In the other pass they took 1.93 and 1.98. Every other run is at most 42% above the lowest baseline, and that one is `oscillation`.
