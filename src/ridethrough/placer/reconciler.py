@@ -163,6 +163,7 @@ class Reconciler:
     def improve_fleet(self, state: State, agreed: Votes, blocking_reason: str | None, now: Instant) -> None:
         """Start the most urgent epoch that is no repair. `blocking_reason` is why this placer may commit none."""
         members = self._detector.members
+        self._controller.reports.round_trip = self._detector.timeouts.round_trip
         self.verifier.remove_expired(now.monotonic)
         self.eviction.late_links.remove_expired(now.monotonic)
         self.membership.update_joins(agreed.joined, self._detector.get_identity, state.shed_count > 0, now.monotonic)

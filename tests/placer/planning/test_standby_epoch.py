@@ -17,6 +17,8 @@ from ridethrough.placer.epochs import planned
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.ownership.epoch import build_ownership_state
+from ridethrough.placer.planning.deadlines import describe_missed_deadlines
+from ridethrough.placer.planning.measurements import Measurements
 from ridethrough.placer.planning.proposal import Proposal
 from ridethrough.solver.joint import failover
 from ridethrough.solver.problem import Problem
@@ -42,10 +44,10 @@ def make_workload(seed, utilization=0.6, has_resources=False, standby_epoch="alw
     return replace(pipeline, standby_epoch=standby_epoch), inventory
 
 
-def deploy_pipeline(base, pipeline, settings=SETTINGS):
+def deploy_pipeline(base, pipeline, settings=SETTINGS, round_trip=0.0):
     pipelines = base.specification.pipelines | {pipeline.name: compile_pipeline(pipeline)}
     specification = Specification(base.specification.inventory_blob, pipelines, ())
-    proposal = Proposal(base, specification, MembershipChange(cause="deploy"), settings)
+    proposal = Proposal(base, specification, MembershipChange(cause="deploy"), settings, Measurements({}, round_trip))
     return proposal.build_state(proposal.solve_placement(), base.epoch.number + 1, 0)[0]
 
 
@@ -198,6 +200,16 @@ def test_the_copies_avoid_the_domain_that_also_takes_the_gateways():
     shards = ((inventory.clusters[domain[0]].name,), ("outside",), ("outside",))
     informed = deploy_pipeline(make_empty_state(inventory), pipeline, replace(SETTINGS, gateway_clusters=shards))
     assert compute_domain_loss(informed, domain) < compute_domain_loss(state, domain) / 2
+
+
+def test_a_long_round_trip_shortens_the_paths_or_is_reported():
+    pipeline, inventory = make_workload(1, standby_epoch="auto")
+    pipeline, empty = replace(pipeline, window_ms=100, deadline_ms=250), make_empty_state(inventory)
+    uninformed, informed = (deploy_pipeline(empty, pipeline, round_trip=seconds) for seconds in (0.0, 0.13))
+    assert describe_missed_deadlines(uninformed, 0.02) == describe_missed_deadlines(informed, 0.13) == []
+    assert "no placement was found" in describe_missed_deadlines(uninformed, 0.13)[0]
+    assert enumerate_worst_case(informed) > 0.8
+    assert "it cannot be met" in describe_missed_deadlines(informed, 0.3)[0]
 
 
 def test_a_later_pipeline_takes_the_capacity_of_the_copies():

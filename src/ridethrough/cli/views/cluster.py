@@ -93,6 +93,7 @@ def render_status(status: Status) -> RenderableType:
             header.append(
                 f"\nUnprotected: {name} lacks the spare capacity or the domains for a standby epoch", "yellow"
             )
+    header.append("".join(f"\nToo slow: {line}" for line in status.missed_deadlines), "red")
     if status.drained:
         header.append(f"\nDrained: {', '.join(status.drained)}")
     header.append("".join(f"\n{line}" for line in _format_measured_demands(status.measured_demands)), "yellow")

@@ -171,6 +171,7 @@ class Status(msgspec.Struct, frozen=True):
     change_refusal: str | None = None  # only with `check_changes=true`: why the placer would refuse an admin change
     gateways: dict[str, GatewayStatus] = {}  # the members, by name
     connectors: dict[str, ConnectorStatus] = {}
+    missed_deadlines: list[str] = []  # for each pipeline with a path that is too long for the measured round trip
 
 
 class AdminChange(msgspec.Struct, frozen=True):

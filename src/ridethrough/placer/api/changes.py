@@ -136,7 +136,10 @@ class ChangeApplier:
                 item.is_retry = True
             if changing:
                 change = MembershipChange(cause=_describe_requests([item.request for item in changing]))
-                proposal = await compute(partial(Proposal, base, specification, change, self._controller.settings))
+                network = Measurements({}, self._controller.reports.round_trip)
+                proposal = await compute(
+                    partial(Proposal, base, specification, change, self._controller.settings, network)
+                )
                 placement = await compute(
                     partial(_find_placement, proposal, specification, changing[0].request, solved)
                 )
@@ -207,7 +210,13 @@ class ChangeApplier:
         if specification.version == base.specification.version:
             demands = list_measured_demands(base, measurements)
             return replace(build_report(base, base, False), measured_demands=demands), False
-        proposal = Proposal(base, specification, MembershipChange(cause=request.cause), settings)
+        proposal = Proposal(
+            base,
+            specification,
+            MembershipChange(cause=request.cause),
+            settings,
+            Measurements({}, measurements.round_trip),
+        )
         placement = preview_placement(base, proposal, _find_placement(proposal, specification, request, None))
         first = state = proposal.build_state(placement, base.epoch.number + 1, 0)[0]
         if first.needs_rebalance(settings):

@@ -39,6 +39,7 @@ from ridethrough.placer.epochs.log import Transaction
 from ridethrough.placer.epochs.moves import expand_entry
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.planning.compiler import CompilerClient
+from ridethrough.placer.planning.deadlines import describe_missed_deadlines
 from ridethrough.placer.runtime import Runtime
 from ridethrough.store.backup import export_backup
 from ridethrough.store.base import RETAINED_HISTORY_COUNT, Store
@@ -177,6 +178,10 @@ class AdminApi:
         state = self._controller.get_state()
         pipelines = await self._runtime.compute(partial(_get_pipeline_statuses, state))
         status = replace(build_status(self._core, state, pipelines, time.monotonic()), change_refusal=refusal)
+        misses = await self._runtime.compute(
+            partial(describe_missed_deadlines, state, self._controller.reports.round_trip)
+        )
+        status = replace(status, missed_deadlines=misses)
         if state.epoch.connector_digest:
             reports = self._core.reconciler.gateways.input_reports
             connectors = await self._runtime.compute(partial(build_connector_statuses, state, reports))

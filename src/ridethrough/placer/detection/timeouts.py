@@ -67,6 +67,7 @@ class Timeouts:
         self.delay_limit = LATE_DELAY  # a reply with a longer delay is late
         self.recurring_stall = 0.0
         self._settings = settings
+        self.round_trip = 0.0  # the median over the workers of each one's shortest
         self._samples: deque[Sample] = deque(maxlen=SAMPLE_COUNT)
         self._stalls: deque[tuple[float, float]] = deque()  # the end time and the delay of each, oldest first
         self._schedules: set[tuple[int, int, int]] = set()  # window, deadline and depth
@@ -132,7 +133,7 @@ class Timeouts:
 
     def _update_deadline_limit(self) -> None:
         """After the timeout, the votes, the commit and the distribution take two round trips, and then the replay."""
-        round_trip = median_low(item.round_trip for item in self._samples) if self._samples else 0.0
+        self.round_trip = round_trip = median_low(item.round_trip for item in self._samples) if self._samples else 0.0
         schedules = (WindowSchedule(*item, round_trip) for item in self._schedules)
         limits = [item.slack - NOTICE_SECONDS - 2 * round_trip - item.short_wait for item in schedules]
         self._deadline_limit = min((limit for limit in limits if limit > 0), default=math.inf)

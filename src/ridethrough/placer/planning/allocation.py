@@ -16,6 +16,7 @@ from ridethrough.placer.epochs.specification import Specification
 from ridethrough.placer.epochs.state import State, compute_ranks, load_graphs
 from ridethrough.placer.gateways.exposure import list_planned_shards
 from ridethrough.placer.planning.cold_operators import place_cold_operators, select_cold_operators
+from ridethrough.placer.planning.deadlines import create_deadlines
 from ridethrough.placer.planning.fleet import Allocation, Fleet, translate_indices
 from ridethrough.placer.planning.handover import Handover
 from ridethrough.placer.planning.measurements import SURGE_FACTOR, Measurements, inherit_demands
@@ -212,7 +213,10 @@ class Allocator:
         capacities = self._subtract_standbys(clusters, np.where(is_eligible, UNASSIGNED, self._warm_standbys))
         time_limit = self._settings.solve_time_limit_s * np.clip(len(slots) / PAIR_OPERATORS_PER_TIME_LIMIT, 1, 4)
         gateways = list_planned_shards(self._base, self._specification, self._settings) if self._base else ()
-        search = partial(improve_pair, time_limit=float(time_limit), seed=seed, stop=stop, gateways=gateways)
+        deadlines = create_deadlines(self._specification, self.graphs, self._measurements.round_trip)
+        search = partial(
+            improve_pair, time_limit=float(time_limit), seed=seed, stop=stop, gateways=gateways, deadlines=deadlines
+        )
         if (found := pair.search_pair(slots, capacities, self._compute_move_weights(), search)) is None:
             return None
         clusters, new_slots = found

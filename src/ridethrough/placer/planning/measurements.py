@@ -87,6 +87,7 @@ class Measurements:
     """A snapshot that a solver thread may read."""
 
     histories: dict[tuple[OperatorKey, OperatorRole], _History]
+    round_trip: float = 0.0  # from this placer to a typical worker, which stands for that between any two clusters
 
     def get_report(self, key: OperatorKey) -> OperatorReport | None:
         """Return the latest sampled report of the operator's primary."""
@@ -184,6 +185,7 @@ class ReportTable:
     """The latest report of each replica, and the recent samples of each operator's use."""
 
     def __init__(self) -> None:
+        self.round_trip = 0.0  # see `Measurements`
         self._reports: dict[int, tuple[int, dict[OperatorKey, OperatorReport]]] = {}  # by incarnation, with the epoch
         self._histories: dict[tuple[OperatorKey, OperatorRole], _History] = {}
         self._stateful_keys: set[OperatorKey] = set()
@@ -224,4 +226,4 @@ class ReportTable:
         self._stateful_keys.intersection_update(keys)
 
     def get_measurements(self) -> Measurements:
-        return Measurements(self._histories.copy())
+        return Measurements(self._histories.copy(), self.round_trip)

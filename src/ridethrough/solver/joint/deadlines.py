@@ -30,16 +30,17 @@ def _compute_longest_paths(
 class Deadlines:
     """Limits each path's delay to its pipeline's `deadline_ms`, less `reserved_ms` for ingestion and processing."""
 
-    def __init__(self, problem: Problem, round_trips_ms: ArrayLike, reserved_ms: float = 0.0) -> None:
+    def __init__(self, problem: Problem, round_trips_ms: ArrayLike, reserved_ms: ArrayLike = 0.0) -> None:
         round_trips, shape = np.array(round_trips_ms, np.float64), (problem.cluster_count, problem.cluster_count)
         if round_trips.shape != shape:
             raise InvalidInputError(f"round_trips_ms has the shape {round_trips.shape}; expected {shape}")
-        if not (np.isfinite(round_trips) & (round_trips >= 0)).all() or not 0 <= reserved_ms < np.inf:
+        reserved = np.array(reserved_ms, np.float64)  # for all pipelines, or for each
+        if not all((np.isfinite(values) & (values >= 0)).all() for values in (round_trips, reserved)):
             raise InvalidInputError("round_trips_ms and reserved_ms must be finite and at least 0")
         self._problem = problem
         self.delays_ms: FloatArray = np.ascontiguousarray(np.maximum(round_trips, round_trips.T) / 2)
-        self.limits_ms = np.array([graph.pipeline.deadline_ms - reserved_ms for graph in problem.graphs], np.float64)
-        self._operator_limits = self.limits_ms.repeat(np.diff(problem.operator_offsets))
+        self.limits_ms: FloatArray = np.array([graph.pipeline.deadline_ms for graph in problem.graphs]) - reserved
+        self._operator_limits: FloatArray = self.limits_ms.repeat(np.diff(problem.operator_offsets))
 
     def compute_remoteness(self, capacities: IntArray) -> FloatArray:
         """Return each cluster's delay to the farthest live cluster, as a share of the least limit."""

@@ -95,6 +95,7 @@ def improve_pair(
     seed: int = 0,
     stop: NDArray[np.uint8] | None = None,
     gateways: Sequence[GatewayShard] = (),
+    deadlines: Deadlines | None = None,
 ) -> EpochPair | None:
     """Return a pair with copies that is clearly better than the valid `start`, or None. It computes no bound.
 
@@ -108,11 +109,12 @@ def improve_pair(
     previous, outages = start.clusters if is_running else None, csr_array(tabulate_members(problem).T)
     weights = np.eye(len(problem.graphs)) if gateways else ()
     losses = [GatewayLosses(problem.inventory, gateways, row).compute_cut_shares(outages) for row in weights]
-    objective = PairObjective(problem, capacities, is_placed, None, previous, np.array(losses) if losses else None)
+    objective = PairObjective(problem, capacities, is_placed, deadlines, previous, np.array(losses) if losses else None)
     search = PairSearch(objective, start, seed)
-    initial_loss = search.best.cost.loss
+    initial = search.best.cost
     search.run(budget)
-    pair, gain = search.best.pair, initial_loss - search.best.cost.loss
+    pair, cost = search.best.pair, search.best.cost
+    gain = initial.loss - cost.loss if cost.late_count == initial.late_count else np.inf
     if gain < _MIN_GAIN * problem.pipeline_weights.min() or np.array_equal(*pair.clusters) or budget.stop[0]:
         return None
     return pair if is_running else _orient_pair(problem, pair)
@@ -122,7 +124,8 @@ def warm_up_pairs() -> None:
     """Compile, or load from Numba's cache, the kernels that `planner.warm_up` does not."""
     problem = planner.create_warm_up_problem()
     pair = np.array([[0, 1], [0, 1]])
-    objective = PairObjective(problem, problem.capacities, np.ones(2, bool), None, None)
+    deadlines = Deadlines(problem, np.zeros((2, 2)))
+    objective = PairObjective(problem, problem.capacities, np.ones(2, bool), deadlines, None)
     annealer = PairAnnealer(objective, create_random_state(0))
     annealer.reset(pair, np.zeros(problem.padding_risk + 1, np.int64))
     annealer.anneal(1, Budget(np.inf))
