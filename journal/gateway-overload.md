@@ -156,3 +156,22 @@ On real processes, with four HTTP clients on an idle VM, in single runs. The bes
 
 No result was wrong. Just past saturation the controller still loses too much: Arrow at 14 million readings/s covered 0.38, and only 2.7 million of them. Its cost rises as
 the reducer's tables grow, and a start at 8 million lost 0.84 coverage-seconds too.
+
+## A readmitted client's backlog
+
+A trace of the controller at twice the saturation rate showed a cycle. A readmitted client sent six seconds of due requests. After 3 s its lag counted again, so it was shed, waited
+out `Retry-After`, and began anew. In that run the gateway received 139 million late readings and accepted 260 million, and four seconds after the overload it still covered 26%.
+In a profile, a due request's cost is spread over the socket, the copies, the digest and Arrow's checks; only its `refused` ranges could be skipped.
+
+The 3 s now restart whenever the lag has fallen by 0.5 s. Mean coverage in `tests/gateway/overload_model.py`, with `f` = 0.75, due readings as costly as shed ones, and four seeds:
+
+| Demand, by seconds | Clients | Before | After |
+|---|---|---|---|
+| 1.3 for 24 | 4 | 0.73 | 0.72 |
+| 2 for 24 | 4 | 0.51 | 0.51 |
+| 3 for 6, then 1.7 | 4 | 0.22 | 0.28 |
+| 3 for 6, then 1.5 | 16 | 0.36 | 0.38 |
+| 3 for 8, then 0.7 | 4 | 0.40 | 0.52 |
+| 2 for 8, then 0.85 | 4 | 0.57 | 0.59 |
+
+A steady overload is unchanged, so the targets are missed as before: with four clients and this `f`, twice the saturation rate leaves two of them.

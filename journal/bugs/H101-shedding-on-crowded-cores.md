@@ -24,6 +24,8 @@ not have been idle. The price is that a backlog at its start counts as the sende
 
 **Still open:** A gateway that never sleeps sheds for a senders' lag that begins later, or exceeds 55% of the deadline.
 
+**Not built:** Lowering the estimate of the senders' lag while shedding. On crowded cores nothing shows when it is too low, and the budget would then fall without bound.
+
 **Tests:**
 
 - `tests/gateway/test_overload.py::test_a_sender_s_steady_lag_sheds_nothing_on_crowded_cores`

@@ -29,11 +29,12 @@ class ModelInput(PipelineInput):
         return self._schema
 
 
-def simulate_clients(demands, client_count, shed_cost, assumed_shed_cost=None, seed=0):
+def simulate_clients(demands, client_count, shed_cost, assumed_shed_cost=None, seed=0, due_cost=0.6):
     """Return each window's coverage, and the best one that the capacity could carry if shedding cost nothing.
 
     A demand is the utilization that a window's load needs. A client posts one request at a time, retries a 503 after
-    a second, and queues six. `shed_cost` is the cost of a shed reading, as a share of a used one.
+    a second, and queues six. `shed_cost` is the cost of a shed reading, as a share of a used one, and `due_cost`
+    that of a due reading, as a share of a shed one.
     """
     generator = np.random.default_rng(seed)
     values, loads = (array / array.sum() for array in generator.lognormal(0, [[1.0], [0.8]], (2, SOURCE_COUNT)))
@@ -59,7 +60,7 @@ def simulate_clients(demands, client_count, shed_cost, assumed_shed_cost=None, s
         window, is_shed = min(tick // TICKS_PER_WINDOW, len(demands) - 1), pipeline.get_schema().is_shed
         is_due = now > tick // TICKS_PER_WINDOW + 2
         used = own[:0] if is_due else own[~is_shed[own]] if len(is_shed) else own
-        cost = shed_cost * loads[own].sum() * (0.6 if is_due else 1) + (1 - shed_cost) * loads[used].sum()
+        cost = shed_cost * loads[own].sum() * (due_cost if is_due else 1) + (1 - shed_cost) * loads[used].sum()
         cost *= demands[window] / TICKS_PER_WINDOW * generator.lognormal(0, 0.15)
         now, busy_s, stream.fixed_cost = now + cost, busy_s + cost, assumed_shed_cost or shed_cost
         timestamp_ns = START_NS + (tick + 1) * 10**9 // TICKS_PER_WINDOW

@@ -225,3 +225,10 @@ def test_costly_shed_readings_cause_no_collapse_and_no_lasting_shedding(demand):
     coverages, best = simulate_clients([0.5] * 4 + [demand] * 20 + [0.5] * 6, 4, 0.75, assumed_shed_cost=0.82)
     assert coverages[5:24].min() >= 0.35 * best[8]
     assert coverages[28:] == pytest.approx(1)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_readmitted_client_is_not_shed_again_while_its_costly_backlog_shrinks(seed):
+    """Six seconds of due readings take far longer than CATCH_UP_S."""
+    coverages, _ = simulate_clients([0.5] * 4 + [3] * 8 + [0.7] * 14, 4, 0.75, 0.82, seed, due_cost=1.0)
+    assert coverages[10:].min() > 0.25 and coverages[22:] == pytest.approx(1)

@@ -2,6 +2,7 @@
 
 import codecs
 import logging
+import math
 import re
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -32,7 +33,7 @@ from ridethrough.gateway.formats.records import TimestampNs
 from ridethrough.gateway.http_errors import HttpError
 from ridethrough.gateway.input_health import RefusalTable
 from ridethrough.gateway.metrics import GatewayMetrics
-from ridethrough.gateway.overload import CATCH_UP_S, MAX_SENDER_LAG_SHARE, OverloadController
+from ridethrough.gateway.overload import CATCH_UP_S, MAX_SENDER_LAG_SHARE, MIN_CATCH_UP_PROGRESS_S, OverloadController
 from ridethrough.gateway.streams import InputCosts, InputStream, StreamTable
 from ridethrough.model.arrays import NO_INDICES, BoolArray, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
@@ -289,6 +290,7 @@ class PipelineInput:
             if stream.is_shed:  # it may have had sources that are not known yet
                 stream.complete_since_ns = self.read_time_ns()
                 stream.catch_up_end_ns = stream.complete_since_ns + int(CATCH_UP_S * 1e9)
+                stream.catch_up_lag_ns = math.inf
             stream.is_shed = stream.index in shed_streams
         self.metrics.shed_sources.labels(self.name).set(int(is_shed.sum()))
 
@@ -356,6 +358,10 @@ class PipelineInput:
     def record_arrival(self, stream: InputStream, timestamps: IntArray, is_copy: bool = False) -> None:
         """The lag of a copy of an earlier request delays no window, so it is no reason to shed."""
         stream.newest_ns = max(stream.newest_ns, newest_ns := self._find_newest_time(timestamps))
+        if stream.catch_up_end_ns and (lag_ns := self.read_time_ns() - stream.newest_ns) < stream.catch_up_lag_ns:
+            # A due reading costs over half as much as a used one, so a backlog can take far longer than CATCH_UP_S.
+            stream.catch_up_end_ns = self.read_time_ns() + int(CATCH_UP_S * 1e9)
+            stream.catch_up_lag_ns = lag_ns - MIN_CATCH_UP_PROGRESS_S * 1e9
         if newest_ns > stream.complete_since_ns and not is_copy:  # nor is the backlog of a readmitted stream
             self.record_lag(stream, len(timestamps), newest_ns)
 

@@ -30,6 +30,7 @@ _MIN_PROGRESS = 0.1
 _MIN_CHANGE = 0.02  # of the budget; each change costs the affected sources a window
 _MIN_ADMITTED_COST = 0.04  # as a share of the cost of reading their streams, for the most valuable sources
 CATCH_UP_S = 3.0  # for which a readmitted stream may be behind the others, while its backlog is skipped
+MIN_CATCH_UP_PROGRESS_S = 0.5  # each fall of its lag by this much restarts that period
 _READMISSION_GAIN, _REMOVAL_GAIN = 1.3, 1.1  # of the value, for which the count of streams changes
 _CANDIDATE_COUNT = 24
 

@@ -32,6 +32,7 @@ class InputStream:
     poll_duration_s: float = 0.0  # for which a reading may wait, although each read returns the newest one
     is_shed: bool = False  # the adapter should not read or decode it
     catch_up_end_ns: int = 0  # after a readmission or a replay: until when its lag says nothing about the capacity
+    catch_up_lag_ns: float = 0  # after a readmission: a lower lag is progress, which postpones `catch_up_end_ns`
     total_cost: float = 0.0
     newest_ns: int = 0  # among the timestamps that were decoded
     shed_until_ns: int = 0  # a source's shed readings in this stream can precede this time

@@ -165,7 +165,9 @@ class HttpInput:
                 outcomes = np.where(is_replayed, np.uint8(Outcome.DUPLICATE if first else Outcome.ACCEPTED), outcomes)
                 report.shed += int(np.count_nonzero(outcomes == SHED))
             pipeline.record_outcomes(kept, outcomes, report)
-            if report.accepted < len(readings.sources):
+            if not report.accepted and len(readings.sources):  # as for each request of a backlog
+                report.refused = msgspec.Raw(b"[[0,%d]]" % len(readings.sources))
+            elif report.accepted < len(readings.sources):
                 report.refused = encode_refused_ranges(readings.sources, outcomes)
             if report.not_owner:
                 self._explain_refusal(report)
