@@ -103,6 +103,8 @@ Their causes were not isolated, and the earlier detector was not run on the same
 
 ## Not done
 
+[relayed-workers.md](relayed-workers.md) has since replaced the monitors' probes and the first item.
+
 - **Placers still keep a connection to every worker.** A worker gets its certificate, the placers' keys, the accepted tokens and fleet time on
   that link, the tokens by a majority. Relaying them needs a new design for token rotation. Idle links cost little, but the handshakes bound the start and
   a domain's return, and the closes bound a crash.

@@ -57,5 +57,9 @@ A rerun of `redundant_gateways --seed 2` on crowded cores lost coverage for anot
 **Cost:** With 1 s windows and a short deadline, a worker that stalls every 20 s is removed at each stall. That history cannot be told from
 the 500 ms test's, and the removal saves the window.
 
+**Periodic stalls:** The two histories differ in one respect: a timed job's third stall is due one period after its second. A worker's timeout now
+outlasts its last stall only around that time, for any period. So such a worker is removed twice, and one whose stalls are irregular and over 10 s apart
+still each time. The detector's test has periods of 20 and 150 s.
+
 **What remains:** A single worker or cluster that hangs within 10 s of repeated stalls, within 0.6 s of an epoch, or while it is busy still
 costs a window if the deadline is short. Until the timeout, that hang and the next stall look the same. A large domain is not affected.
