@@ -121,3 +121,35 @@ the partition.
 The subscriber misses all but the last of those epochs, and any missed epoch used to count as a possible repair, so an unrelated
 one would have hidden a late repair. A missed epoch now counts only if its cause in `history` can include the down workers. That
 is also stricter for a subscriber that is cut off. The verdicts and times of 36 earlier campaign histories are unchanged.
+
+## Two epochs in one commit
+
+The checker reads `secondary_slots` and derives the rest from the pipeline documents: the standby epoch's number, and which operators
+are computed once. It does not use the product's graph of instances.
+
+| Check | Change |
+|---|---|
+| Chain | Both numbers map to the commit's digest, so a standby epoch that reuses a number is a fork. For a commit that is only listed, a predecessor two numbers lower implies a standby epoch. |
+| Capacity | Primaries, copies, and the states' standbys that are not a copy |
+| A result | Its cluster and its paths are those of its own epoch. If every state behind it is a copy's, it must be provisional. |
+| Order | By `commit_epoch` |
+| The 10 s limit | Until neither epoch uses a failed worker |
+
+Three comparisons of `previous.number + 1` had to change. One of them would have skipped the check of admin requests at every commit of two epochs, without any report.
+
+**What a client cannot see.** Both epochs compute the same values, so mixing them shows only while a worker of one epoch is down for over a second without
+a repair. The mutation test therefore pauses the placers. The simulation's monitor sees every frame, and reports the same mutation at once.
+
+**Two false reports of that monitor.** A result names the latest ownership epoch of its placement, which can be later than its view. And a record that
+siblings share was decoded with the first sibling's sources; that shape arose only once a shed classifier let a leaf be fused.
+
+| Run, between 1a5e58e and fd69578 | Size | Wrong results | Other finds |
+|---|---|---|---|
+| `simulate --overlapping` | 4,632 schedules | 0 | An `IndexError` in a deployment after failures, and a retained closed link |
+| `simulate --standby-epoch always` | over 7,300 | 1, W151, also without a standby epoch | The same two |
+| `simulate --ownership --standby-epoch always` | 1,041 | 0 | |
+| An update, then a restore, through gateways | 600 | 0 | |
+| Promise check with six analytics and two alarms: two runs at 100/250 ms, one at 1 s | 129,946 results, 24,571 of a standby epoch; 106 faults | 0 | The `IndexError` |
+| `fault_campaign --fast`, seeds 1001 and 1002 | 10,752 results; 135 faults | 0 | |
+
+The promise check ran on a shared machine, with overlapping faults, so it could judge the availability of only 15% of the windows.

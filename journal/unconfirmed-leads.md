@@ -75,3 +75,12 @@ gateways (W71). These observations were not traced:
 - One early run with saturated cores had a violation whose text was not kept.
 - With a million sources, an HTTP gateway that got its full load 1 s after its start collapsed in three of four runs.
 - On 70 VMs, the epoch number jumped to a clock-derived one in most runs, at the start or after a placer's restart. Numbers only increased.
+
+## After the standby epoch
+
+- A rebalance can move a leaf into a domain that the producers cannot reach, which cost one or two windows part of their coverage in 2 of 4,632 overlapping schedules.
+- A lasting partial partition lost 1.1 to 2.0 coverage-seconds in 6 of about 8,400 schedules. In the one that was read, it separated gateways. Of two that were repeated without a standby epoch, one did so too.
+- When every process got SIGTERM at once, just after one of three placers had restarted, an epoch that clients had received was superseded. No request had acknowledged it,
+  and numbers only increased, which is within the documented limit.
+- On three cores that ran two cluster tests beside other work, `test_rotation_of_every_credential...` and `test_no_coverage_is_lost_when_a_domain_with_its_gateway...[http]` each
+  lost one window, and `test_restarted_placers_remove_a_dead_worker...` exceeded 10 s because the placers took 6 s to start.
