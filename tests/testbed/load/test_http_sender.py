@@ -77,3 +77,27 @@ async def test_a_response_time_above_the_retry_timeout_repeats_only_the_first_re
         async with open_balancer(CONFIG, urls, deadline_s=0.5) as balancer:
             responses = [await balancer.post_request("/readings", b"", "text/plain") for _ in range(3)]
     assert [response.is_retry for response in responses] == [True, False, False]
+
+
+async def test_a_cancelled_request_keeps_its_connection():
+    has_request, may_answer, client_addresses = asyncio.Event(), asyncio.Event(), []
+
+    async def handle_request(request):
+        client_addresses.append(request.transport.get_extra_info("peername"))
+        has_request.set()
+        await may_answer.wait()
+        return web.Response(text="answer")
+
+    application = web.Application()
+    application.router.add_post("/readings", handle_request)
+    async with TestServer(application) as server, asyncio.timeout(30):
+        urls = [f"http://{server.host}:{server.port}"]
+        async with open_balancer(CONFIG, urls, deadline_s=30.0) as balancer:
+            request = asyncio.create_task(balancer.post_request("/readings", b"", "text/plain"))
+            await has_request.wait()
+            request.cancel()
+            await asyncio.wait([request])
+            may_answer.set()
+            await asyncio.gather(*balancer._open_attempts)
+            await balancer.post_request("/readings", b"", "text/plain")
+    assert client_addresses == client_addresses[:1] * 2

@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 RETRY_DELAY_S = 0.02  # after an attempt has failed at every gateway
 HEALTH_CHECK_INTERVAL_S = 0.5
 _RESPONSE_TIME_COUNT = 16
+_DRAIN_TIMEOUT_S = 1.0  # added to an attempt's timeout; a gateway takes at least this long to answer 504
 
 
 class Response(NamedTuple):
@@ -52,7 +53,8 @@ class Balancer:
     """Takes the gateways in turn, and skips one that has failed or timed out until it passes a health check.
 
     An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted. Each doubles the
-    timeout, because copies would keep the gateways overloaded.
+    timeout, because copies would keep the gateways overloaded. An attempt also outlasts its request: cancelling it
+    would close its connection, and a new one needs several round trips for its handshakes and its TCP window.
     """
 
     def __init__(
@@ -64,6 +66,7 @@ class Balancer:
         self._response_times: deque[float] = deque(maxlen=_RESPONSE_TIME_COUNT)
         self._unhealthy_urls: set[str] = set()
         self._request_indices = itertools.count()
+        self._open_attempts: set[asyncio.Task[bytes | None]] = set()
 
     @property
     def response_time(self) -> float:
@@ -83,7 +86,9 @@ class Balancer:
                 for url in self._order_urls():
                     if url in attempts.values():
                         continue
-                    attempts[asyncio.create_task(self._post_attempt(url, path, body, content_type))] = url
+                    attempts[task := asyncio.create_task(self._post_attempt(url, path, body, content_type))] = url
+                    self._open_attempts.add(task)
+                    task.add_done_callback(self._open_attempts.discard)
                     attempt_count += 1
                     if (reply := await self._wait_for_reply(attempts)) is not None:
                         return Response(reply, attempt_count > 1)
@@ -95,9 +100,10 @@ class Balancer:
         except asyncio.CancelledError:
             self._response_times.append(time.monotonic() - start_time)  # a lower bound
             raise
-        finally:
-            for task in attempts:
-                task.cancel()
+
+    def cancel_attempts(self) -> None:
+        for task in self._open_attempts:
+            task.cancel()
 
     async def monitor_health(self, url: str) -> None:
         while True:
@@ -118,9 +124,8 @@ class Balancer:
         timeout = self._retry_timeout_s * 2 ** (len(attempts) - 1)
         done, _ = await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
-            url = attempts.pop(task)
+            del attempts[task]
             if (reply := task.result()) is not None:
-                self._unhealthy_urls.discard(url)
                 return reply
         return None
 
@@ -134,6 +139,7 @@ class Balancer:
                 logger.warning("a request failed", extra={"url": url + path, "error": str(error)})
             return None
         self._response_times.append(time.monotonic() - start_time)
+        self._unhealthy_urls.discard(url)
         return reply
 
 
@@ -141,9 +147,13 @@ class Balancer:
 async def open_balancer(
     config: ClientConfig, urls: Sequence[str], deadline_s: float, is_proxied: bool = False, round_trip: float = 0.0
 ) -> AsyncIterator[Balancer]:
-    async with open_session(config, 2 * deadline_s, round_trip) as session, asyncio.TaskGroup() as group:
+    timeout_s = 2 * deadline_s + _DRAIN_TIMEOUT_S
+    async with open_session(config, timeout_s, round_trip) as session, asyncio.TaskGroup() as group:
         balancer = Balancer(session, urls, deadline_s / 5, is_proxied)
         monitors = [group.create_task(balancer.monitor_health(url)) for url in urls]
-        yield balancer
-        for monitor in monitors:
-            monitor.cancel()
+        try:
+            yield balancer
+        finally:
+            balancer.cancel_attempts()
+            for monitor in monitors:
+                monitor.cancel()
