@@ -9,6 +9,7 @@ An answer also *confirms* that the peer has taken over no shard in an epoch that
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import cast
 
 from ridethrough.gateway.connectors.http.tunnels import HUB_COUNT, TunnelTable, order_hubs, select_hubs
 from ridethrough.gateway.membership import LEASE, Membership
@@ -17,12 +18,13 @@ from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.owners import SHARDED_HTTP
 from ridethrough.model.window_schedule import MAX_SHORT_WAIT, WindowSchedule
 from ridethrough.transport.messages import GatewayProbe
-from ridethrough.transport.node import Instant, Link
+from ridethrough.transport.node import Instant, Link, MeteredLink
 from ridethrough.transport.pool import LinkPool
 
 REPORT_INTERVAL = 0.2  # aligned in fleet time, so that the placers get all reports of one partition together
 UNREACHABLE_TIMEOUT = 0.7  # seconds; a gateway that is itself cut off has noticed that by then
 TUNNEL_TIMEOUT = UNREACHABLE_TIMEOUT / (HUB_COUNT + 1)  # so that every hub is tried before a peer is unreachable
+TCP_ACKNOWLEDGEMENT_TIMEOUT = 0.1  # seconds; above a round trip and TCP's delay of an acknowledgement
 MAX_TIMER_DELAY = 0.15  # seconds; after a longer one, this gateway is the slow one
 IDLE_TIMEOUT = 10.0  # seconds for which a peer without an address is probed after a request has needed it
 
@@ -167,7 +169,7 @@ class PeerLinks:
                 self._on_close(owner, tunnel)
 
     def _send_probes(self, owner: int, peer: _Peer, now: Instant) -> None:
-        is_silent = peer.address is None or peer.direct_probe_time < now.monotonic
+        is_silent = peer.address is None or (peer.direct_probe_time < now.monotonic and self._is_stalled(peer.address))
         peer.probe_time = min(peer.probe_time, now.monotonic)
         if peer.address is not None:
             peer.direct_probe_time = min(peer.direct_probe_time, now.monotonic)
@@ -183,6 +185,12 @@ class PeerLinks:
         if peer.tunnel is not None:
             peer.tunnel_probe_time = min(peer.tunnel_probe_time, now.monotonic)
             peer.tunnel.send(GatewayProbe(send_time=now.monotonic))
+
+    def _is_stalled(self, address: str) -> bool:
+        """False if the peer's host acknowledges the link's bytes: a tunnel's signatures would only load a busy peer."""
+        if not hasattr(link := self._pool.get_link(address), "measure_progress_age"):
+            return True
+        return (cast(MeteredLink, link).measure_progress_age() or 0.0) > TCP_ACKNOWLEDGEMENT_TIMEOUT
 
     def _find_unreachable(self, now: Instant) -> None:
         """A gateway that is itself cut off or stalled must not accuse the others."""
