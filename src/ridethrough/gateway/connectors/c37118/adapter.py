@@ -121,12 +121,13 @@ class DeviceAdapter:
                 next_check_time = now + _CHECK_INTERVAL_S
                 self._check_devices(now)
             is_busy = connections.has_queued_attempts or len(starting) > 0
-            if now >= poll_time + (self._compute_max_interval() if is_busy else interval_s):
+            if now >= (due_time := poll_time + (self._compute_max_interval() if is_busy else interval_s)):
                 others = await self._poll_streaming_devices(now)
                 poll_time, starting = now, starting if len(starting) else others
                 interval_s = self._compute_interval(time.monotonic() - now)
             elif unconfigured := receiver.unconfigured:
-                await self._read_devices(np.fromiter(islice(reversed(unconfigured), _MAX_HANDSHAKE_COUNT), np.int64))
+                latest = np.fromiter(islice(reversed(unconfigured), _MAX_HANDSHAKE_COUNT), np.int64)
+                await self._read_devices(latest, due_time)
             if len(starting) and not burst_time <= now < burst_time + _MAX_DEFERRAL_S:
                 count = receiver.receive_batch(starting[:_SOCKETS_PER_BATCH])
                 receiver.check_silence(starting[:count], now)
@@ -185,8 +186,11 @@ class DeviceAdapter:
         self._applied_shedding = []
         self._has_changed.set()
 
-    async def _read_devices(self, indices: IntArray) -> None:
+    async def _read_devices(self, indices: IntArray, end_time: float = math.inf) -> None:
+        """No further batch starts after the monotonic `end_time`."""
         while len(indices := indices[self._receiver.receive_batch(indices[:_SOCKETS_PER_BATCH]) :]):
+            if time.monotonic() >= end_time:
+                return
             await asyncio.sleep(0)
 
     async def _poll_streaming_devices(self, start_time: float) -> IntArray:

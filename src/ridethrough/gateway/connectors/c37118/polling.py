@@ -26,7 +26,8 @@ _BUFFER_BYTES = 3 * MEBIBYTE // 2
 _MIN_FRAME_BYTES = 16
 _MIN_FOLDED_BYTES = 1024
 _MAX_DATAGRAM_BYTES = 2**16
-_MAX_REMAINDER_COUNT = 256  # in one call, which bounds the time for which sessions block the event loop
+# In one call. These bound the time for which sessions block the event loop: a concentrator's configuration takes 20 ms.
+_MAX_REMAINDER_COUNT, _MAX_UNSTEADY_BYTES = 256, 2**15
 # Row `n` has the checksum of each byte followed by `n` zero bytes. A checksum is the XOR of those of its bytes.
 _CHECKSUM_TABLES = np.array(
     [[crc_hqx(bytes([byte]) + bytes(zero_count), 0) for byte in range(256)] for zero_count in range(8)], np.uint16
@@ -175,7 +176,7 @@ def _poll_sockets(
     frames: IntArray,
     remainders: IntArray,
 ) -> tuple[int, int, int]:
-    count = frame_count = remainder_count = end = 0
+    count = frame_count = remainder_count = end = unsteady_bytes = 0
     while count < len(indices) and end + _MAX_BYTES_PER_SOCKET <= len(buffer) and remainder_count < len(remainders):
         index, start = indices[count], end
         entry, count = sockets[index], count + 1
@@ -198,4 +199,7 @@ def _poll_sockets(
             remainders[remainder_count, 0] = index
             remainders[remainder_count, 1], remainders[remainder_count, 2] = start, end
             remainder_count += 1
+            unsteady_bytes += 0 if is_steady[index] else end - start
+            if unsteady_bytes >= _MAX_UNSTEADY_BYTES:
+                break
     return count, frame_count, remainder_count
