@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable, Sequence
 from itertools import islice
 
+from msgspec.structs import replace
+
 from ridethrough.client.connection import Client
 from ridethrough.gateway.config import GatewayConfig
 from ridethrough.gateway.connectors.c37118.adapter import DeviceAdapter
@@ -50,6 +52,7 @@ class ConnectorHost:
         self._device_shards: list[ConnectorShard] | None = None  # the own ones, without their other fields
         self._placed_topics: dict[TopicKey, TopicAssignment] = {}
         self._placed_devices: dict[DeviceKey, DeviceDefinition] = {}
+        self._report_time, self._report_cpu_time = time.monotonic(), time.thread_time()
         self._apply_shards((), b"")
         membership.on_epoch.append(self._adopt_epoch)
 
@@ -92,7 +95,10 @@ class ConnectorHost:
         return failures + self._topics.list_failures(limit)
 
     def _build_report(self, problems: list[str]) -> InputReport:
-        now = time.monotonic()
+        now, cpu_time = time.monotonic(), time.thread_time()
+        utilization = (cpu_time - self._report_cpu_time) / (now - self._report_time)
+        self._report_time, self._report_cpu_time = now, cpu_time
+        reports = self._devices.collect_reports(now) | self._topics.collect_reports(now)
         by_name = self._topics.list_problems(now - FAILURE_TIMEOUT_S) | self._devices.list_problems()
         if by_name:
             problems.append(f"{len(by_name):,} of its connectors have a problem")
@@ -101,7 +107,7 @@ class ConnectorHost:
         return InputReport(
             self._membership.owner,
             self._applied_digest,
-            self._devices.collect_reports(now) | self._topics.collect_reports(now),
+            {shard_id: replace(report, cpu_utilization=utilization) for shard_id, report in reports.items()},
             {name: text[:_MAX_PROBLEM_LENGTH] for name, text in islice(by_name.items(), MAX_REPORTED_PROBLEMS)},
             tuple(text[:_MAX_PROBLEM_LENGTH] for text in problems[:MAX_REPORTED_PROBLEMS]),
         )

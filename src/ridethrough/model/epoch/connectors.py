@@ -12,7 +12,7 @@ class ConnectorShard(msgspec.Struct, frozen=True, array_like=True):
     index: int  # among the shards of a Kafka connector
     load: int  # readings/s, estimated at first and then measured
     owners: tuple[int, ...] = ()  # incarnations; the one that has been an owner for longest comes first
-    changed_ms: int = 0  # when an owner was last added
+    changed_ms: int = 0  # when an owner was last added, or with paced takeovers, lost
 
 
 class ShardReport(msgspec.Struct, frozen=True, array_like=True):
@@ -20,3 +20,4 @@ class ShardReport(msgspec.Struct, frozen=True, array_like=True):
 
     load: int  # readings/s
     pending_count: int  # its devices or partitions of which this owner lacks a part of the current window
+    cpu_utilization: float = 0.0  # of this owner's event loop, with all of its work

@@ -1,6 +1,8 @@
 """Selects the gateways that own each connector shard. Pure functions.
 
 - A lost owner is replaced at once. A further replica is added only where it fits the capacity.
+- With a short deadline, takeovers are *paced*, because connecting to a shard's devices and workers delays the others.
+  A gateway that has shards then gains one more in each planned step, and none while it is busy.
 - A planned step replaces one owner, once another has read the shard as completely. So it loses no window, and a device
   never has more connections than `replicas`. A topic with one replica gains its new owner first.
 - A device with one replica loses its open window in any move, so it leaves only a draining or overloaded gateway.
@@ -28,6 +30,7 @@ from ridethrough.placer.gateways.preferences import GatewayPool
 REPORT_DELAY_MS = 1000  # after a shard's change, within which a report may describe an owner's earlier term
 MIN_IMBALANCE = 1.2  # of two gateways' utilizations, below which no shard moves between them
 MAX_MERGED_SHARE = 0.5  # of a gateway's capacity; overlapping concentrators could otherwise form one shard
+MAX_CPU_UTILIZATION = 0.7  # above it, a gateway is busy: a further shard's work would delay its windows
 
 ShardReports = Mapping[int, Mapping[int, ShardReport]]  # by owner and shard ID
 
@@ -37,9 +40,10 @@ def has_one_connection(connector: ShardedConnector) -> bool:
 
 
 class OwnerPlanner:
-    def __init__(self, pool: GatewayPool, version: ConnectorVersion, now_ms: int) -> None:
+    def __init__(self, pool: GatewayPool, version: ConnectorVersion, now_ms: int, is_paced: bool = False) -> None:
         self.loads = Counter[int]()  # by incarnation
-        self._pool, self._version, self._now_ms = pool, version, now_ms
+        self._pool, self._version, self._now_ms, self._is_paced = pool, version, now_ms, is_paced
+        self._busy_owners = set[int]()
         self._owners: dict[int, Sequence[int]] = {}  # by shard ID, as planned so far
         self._adjacent_ids: dict[int, list[int]] = defaultdict(list)
         self._fair_utilization = 0.0  # of every gateway, once each shard has the owner that is being added
@@ -55,7 +59,8 @@ class OwnerPlanner:
         planned = [self._remove_lost_owners(_measure_load(shard, reports or {})) for shard in shards]
         for shard in planned:
             self._add_load(shard, shard.owners, 1)
-        self._owners = {shard.id: shard.owners for shard in planned}
+        previous, self._owners = planned.copy(), {shard.id: shard.owners for shard in planned}
+        self._busy_owners = _list_busy_owners(reports or {}) if self._is_paced else set()
         for first, second in pairwise(self._owners):
             self._adjacent_ids[first].append(second)
             self._adjacent_ids[second].append(first)
@@ -68,11 +73,15 @@ class OwnerPlanner:
             for index in order:  # every shard gets a first owner before a replica takes the capacity
                 if len(planned[index].owners) == position:
                     planned[index] = self._add_owner(planned[index])
+        merging = set[int]()
         if reports is not None:
             order.sort(key=lambda index: not any(map(self._is_draining, planned[index].owners)))
             merging = self._merge_shards(planned, ownerships, reports)
             for index in order:
                 planned[index] = planned[index] if index in merging else self._take_step(planned[index], reports)
+        if self._is_paced:
+            for index in self._list_deferred_steps(previous, planned, reports is not None) - merging:
+                planned[index] = previous[index]
         return tuple(shard for shard in planned if shard.connectors)
 
     def list_candidates(self, shard: ConnectorShard) -> list[GatewayMember]:
@@ -80,6 +89,24 @@ class OwnerPlanner:
         allowed = self._version.get_template(shard).allowed
         staying = [item for item in self._live.values() if not item.is_leaving and self._pool.is_allowed(item, allowed)]
         return [item for item in staying if not item.is_draining] or ([] if shard.owners else staying)
+
+    def _list_deferred_steps(
+        self, previous: Sequence[ConnectorShard], planned: Sequence[ConnectorShard], may_move: bool
+    ) -> set[int]:
+        """Return the indices of the shards whose new owner must wait. Planning all steps first keeps the runs whole."""
+        loaded, deferred = {owner for shard in previous for owner in shard.owners}, set[int]()
+        is_due = may_move and all(self._now_ms >= shard.changed_ms + REPORT_DELAY_MS for shard in previous)
+        blocked = self._busy_owners.copy() if is_due else loaded.copy()
+        for index in sorted(range(len(previous)), key=lambda index: len(previous[index].owners)):
+            before, after = set(previous[index].owners), set(planned[index].owners)
+            if not before or after <= before or any(map(self._is_draining, before)):
+                continue
+            keeps_only_busy = not before <= after and set() < before & after <= self._busy_owners
+            if keeps_only_busy or not blocked.isdisjoint(after - before):
+                deferred.add(index)
+            else:
+                blocked |= (after - before) & loaded
+        return deferred
 
     def _is_draining(self, owner: int) -> bool:
         return owner in self._live and self._live[owner].is_draining
@@ -117,14 +144,15 @@ class OwnerPlanner:
             owners = owners[:1]
         if owners == shard.owners or not (owners or self.list_candidates(replace(shard, owners=()))):
             return shard
-        return replace(shard, owners=owners)
+        return replace(shard, owners=owners, changed_ms=self._now_ms if self._is_paced else shard.changed_ms)
 
     def _select_owner(self, shard: ConnectorShard, staying: Sequence[int], must_fit: bool) -> GatewayMember | None:
         def rank_candidate(item: GatewayMember) -> tuple[bool, int, bool, float]:
             utilization = self._get_utilization(item, shard)
             has_room = (utilization + self._get_utilization(item)) / 2 <= self._fair_utilization
             continues_run = has_room and self._count_adjacent_shards(item, shard) > 0
-            return utilization > 1, self._count_shared_domains(item, staying), not continues_run, utilization
+            is_full = utilization > 1 or item.incarnation in self._busy_owners
+            return is_full, self._count_shared_domains(item, staying), not continues_run, utilization
 
         candidates = (item for item in self.list_candidates(shard) if item.incarnation not in shard.owners)
         best = min(candidates, key=rank_candidate, default=None)
@@ -226,6 +254,14 @@ class OwnerPlanner:
 
 def _list_reports(shard: ConnectorShard, reports: ShardReports) -> dict[int, ShardReport]:
     return {owner: reports[owner][shard.id] for owner in shard.owners if shard.id in reports.get(owner, ())}
+
+
+def _list_busy_owners(reports: ShardReports) -> set[int]:
+    return {
+        owner
+        for owner, by_shard in reports.items()
+        if any(report.cpu_utilization > MAX_CPU_UTILIZATION for report in by_shard.values())
+    }
 
 
 def _measure_load(shard: ConnectorShard, reports: ShardReports) -> ConnectorShard:

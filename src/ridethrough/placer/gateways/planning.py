@@ -12,6 +12,7 @@ from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import LEASE_MS, GatewayMember
 from ridethrough.model.epoch.owners import Shard
+from ridethrough.model.pipeline import MIN_DEADLINE_MS_FOR_REPAIR
 from ridethrough.placer.epochs.specification import PipelineVersion, Specification
 from ridethrough.placer.gateways.connector_owners import OwnerPlanner, ShardReports
 from ridethrough.placer.gateways.members import RETENTION_MS, GatewayChange, mark_down, remove_expired, update_members
@@ -34,6 +35,12 @@ def _divide_sources(pool: GatewayPool, version: PipelineVersion) -> list[Range]:
 
 def _get_open_ms(version: PipelineVersion) -> int:
     return version.graph.pipeline.window_ms + version.graph.pipeline.deadline_ms
+
+
+def _create_owner_planner(pool: GatewayPool, specification: Specification, now_ms: int) -> OwnerPlanner:
+    deadlines_ms = (version.graph.pipeline.deadline_ms for version in specification.pipelines.values())
+    is_paced = min(deadlines_ms, default=math.inf) < MIN_DEADLINE_MS_FOR_REPAIR
+    return OwnerPlanner(pool, specification.connectors, now_ms, is_paced)
 
 
 def _list_owners(shards: dict[str, tuple[Shard, ...]]) -> set[int]:
@@ -101,7 +108,7 @@ def plan_gateways(
             )
             shards[name] = planner.plan_shards(shards[name], _divide_sources(pool, version))
     reports = change.shard_reports if change.may_move else None
-    owner_planner = OwnerPlanner(pool, specification.connectors, now_ms)
+    owner_planner = _create_owner_planner(pool, specification, now_ms)
     connector_shards = owner_planner.plan_owners(connector_shards, reports, previous.ownerships)
     owners = _list_owners(shards).union([0], *(shard.owners for shard in connector_shards))
     members = [
@@ -126,6 +133,6 @@ def find_step_time(epoch: Epoch, specification: Specification) -> float:
 
 def has_connector_step(epoch: Epoch, specification: Specification, reports: ShardReports, now_ms: int) -> bool:
     """Whether a change with `may_move` and these `reports` would give a connector shard other owners, or merge two."""
-    planner = OwnerPlanner(GatewayPool(epoch.gateways, specification.inventory), specification.connectors, now_ms)
+    planner = _create_owner_planner(GatewayPool(epoch.gateways, specification.inventory), specification, now_ms)
     planned = planner.plan_owners(epoch.connector_shards, reports, epoch.ownerships)
     return [shard.owners for shard in planned] != [shard.owners for shard in epoch.connector_shards]
