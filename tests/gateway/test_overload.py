@@ -232,3 +232,15 @@ def test_a_readmitted_client_is_not_shed_again_while_its_costly_backlog_shrinks(
     """Six seconds of due readings take far longer than CATCH_UP_S."""
     coverages, _ = simulate_clients([0.5] * 4 + [3] * 8 + [0.7] * 14, 4, 0.75, 0.82, seed, due_cost=1.0)
     assert coverages[10:].min() > 0.25 and coverages[22:] == pytest.approx(1)
+
+
+@pytest.mark.parametrize(
+    ("utilization", "lagging_count", "expects_shedding"), [(0.8, 5, False), (0.8, 8, True), (1.0, 4, True)]
+)
+def test_at_a_short_deadline_a_brief_lag_sheds_only_a_saturated_gateway(utilization, lagging_count, expects_shedding):
+    controller, budgets = OverloadController(0.0, 0.0), []
+    for index, lag_s in enumerate([0.03] * 8 + [0.15] * lagging_count + [0.03] * 8, 1):
+        controller.record_batch(1000, lag_s, 0.25)
+        controller.close_interval(index * 0.1 * utilization, index * 0.1, controller.budget)
+        budgets.append(controller.budget)
+    assert (min(budgets) < 1) == expects_shedding

@@ -24,6 +24,7 @@ TARGET_BACKLOG_SHARE, MAX_SENDER_LAG_SHARE = 0.2, 0.55
 BUSY_UTILIZATION, SATURATED_UTILIZATION = 0.75, 0.95
 _IDLE_UTILIZATION = 0.5  # replaces BUSY_UTILIZATION while shedding, which does not shorten such a sender's own time
 _CONFIRMATION_COUNT = 3  # intervals with a backlog before shedding starts; a stall's backlog shrinks in the last two
+_MIN_CONFIRMATION_S = 0.6  # unless the gateway is saturated; a sender's jitter or a failover delays readings for less
 _MAX_LAG_S = 30.0  # beyond two deadlines; a larger lag is more likely a wrong timestamp
 _MIN_FACTOR = 0.5  # bounds what a backlog takes from the budget, because its expired part is skipped cheaply
 _MIN_PROGRESS = 0.1
@@ -112,7 +113,7 @@ class OverloadController:
             return
         latest = self._samples[-_CONFIRMATION_COUNT:]
         if self.budget == 1:
-            if min(item.lag_s for item in latest) <= self._sender_lag_s + TARGET_BACKLOG_SHARE * self._deadline_s:
+            if not self._has_lasting_backlog(latest):
                 return
             self._samples = latest
         is_idle = _measure_throughput(latest)[1] < BUSY_UTILIZATION  # then the older samples are of a higher load
@@ -133,6 +134,14 @@ class OverloadController:
         # Expired readings are skipped, so the throughput during a large backlog is no reason to read more streams.
         is_behind = backlog_share > 2 * TARGET_BACKLOG_SHARE and self.budget < 1
         self.capacity = min(throughput, self.capacity if is_behind else 1.0)
+
+    def _has_lasting_backlog(self, latest: Sequence[_Sample]) -> bool:
+        count = max(round(_MIN_CONFIRMATION_S / self.interval_s), len(latest))
+        if count > len(latest) and _measure_throughput(latest)[1] < SATURATED_UTILIZATION:
+            latest = self._samples[-count:]
+            if len(latest) < count or _measure_throughput(latest)[1] < BUSY_UTILIZATION:
+                return False
+        return min(item.lag_s for item in latest) > self._sender_lag_s + TARGET_BACKLOG_SHARE * self._deadline_s
 
     def _update_sender_lag(self, sample: _Sample) -> None:
         utilization = sample.busy_s / sample.duration_s
