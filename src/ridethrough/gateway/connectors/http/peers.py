@@ -221,7 +221,7 @@ class PeerLinks:
         self._record, ownerships = record, record.epoch.ownerships
         self.has_http_readings = any(group.input == SHARDED_HTTP for item in ownerships for group in item.groups)
         waits = (WindowSchedule.from_graph(graph).short_wait for graph in record.graphs.values())
-        self._probe_interval = min(waits, default=MAX_SHORT_WAIT)
+        self._probe_interval = min(waits, default=MAX_SHORT_WAIT) if self.has_http_readings else MAX_SHORT_WAIT
         if self._membership.is_enabled:
             self._adopt_members(record, now.monotonic)
         else:

@@ -101,6 +101,7 @@ class Primary:
         self._backup_gaps = NO_INDICES  # bind only a backup, which lacks the producer's record of refused readings
         self._unlogged_ends = NO_INDICES  # the log may lack accepted readings before this time
         self._sent_closed_times = self._sent_gaps = NO_INDICES  # NEVER for a source that is not replicated
+        self._tracked_sources = NO_INDICES  # the others
 
     def set_map(self, shard_map: ShardMap, is_lost: BoolArray, new_metric_indices: IndexArray | None) -> None:
         """`is_lost` marks the sources that another gateway may have led since the previous map."""
@@ -127,6 +128,7 @@ class Primary:
                     session.restart()
                 is_replicated[sources] = True
         is_tracked, self._compared_version = is_replicated & shard_map.is_forwarded, -1
+        self._tracked_sources = is_tracked.nonzero()[0]
         for sent in (self._sent_closed_times, self._sent_gaps):
             sent[:] = np.where(is_tracked, np.where(sent == NEVER, 0, sent), NEVER)
         self._is_held = shard_map.is_forwarded & (is_replicated | ~shard_map.is_primary)
@@ -186,10 +188,10 @@ class Primary:
         changed, self._time = NO_INDICES, now
         if self._sessions and self._compared_version != self._producer.sealer.fence_version:
             self._compared_version = self._producer.sealer.fence_version
-            gaps = np.maximum(self._producer.sealer.gap_ends, self._backup_gaps)
-            changed = (
-                (self._producer.sealer.sealed_until > self._sent_closed_times) | (gaps > self._sent_gaps)
-            ).nonzero()[0]
+            sealer, sources = self._producer.sealer, self._tracked_sources
+            gaps = np.maximum(sealer.gap_ends[sources], self._backup_gaps[sources])
+            is_sealed = sealer.sealed_until[sources] > self._sent_closed_times[sources]
+            changed = sources[is_sealed | (gaps > self._sent_gaps[sources])]
         for label, session in self._sessions.items():
             operations, session.unsent = session.unsent, []
             if session.link is None:
