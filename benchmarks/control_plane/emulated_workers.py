@@ -138,9 +138,12 @@ class EmulatedFleet:
                 is_relay, was_relay = slot in relay_slots, worker.relay.next_check_time < math.inf
                 is_required = slot is None or is_relay
                 worker.links.set_placers(self.placer_addresses, is_required, len(epoch.incarnations), now.monotonic)
-                if is_relay and not was_relay:  # each worker sends its heartbeats to one of the two
-                    for member in cluster[1 - worker.identity.index % 2 :: 2]:
-                        worker.relay.record_heartbeat(member, messages.Heartbeat(member.identity.incarnation, 1e9), now)
+                if is_relay:  # each worker sends its heartbeats to one of the two
+                    addresses = epoch.list_relay_addresses(worker.identity.cluster)
+                    for member in cluster[addresses.index(worker.identity.address) :: len(addresses)]:
+                        if member is not worker:
+                            heartbeat = messages.Heartbeat(member.identity.incarnation, 1e9)
+                            worker.relay.record_heartbeat(member, heartbeat, now)
                 if is_relay or was_relay:
                     worker.relay.set_epoch(epoch, slot, now)
                     worker.network.schedule_advance()
