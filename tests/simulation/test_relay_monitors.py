@@ -134,3 +134,19 @@ def test_the_periodic_report_detects_a_cluster_that_no_monitor_accuses(monkeypat
         assert list_removed(cluster) == hosts
 
     run_script(pause_cluster, **MONITORED_FLEET)
+
+
+def test_two_accusations_make_the_placers_check_the_rest_of_a_silent_domain(monkeypatch):
+    def pause_domain(cluster):
+        observation, hosts = Observation(cluster), list_workers(cluster, "c0", "c3", "c6")
+        unaccused, send_message = list_incarnations(list_workers(cluster, "c6")), VirtualLink.send
+
+        def send_filtered(link, message):
+            if not (isinstance(message, messages.RelayReport) and set(message.silent_relays) & set(unaccused)):
+                send_message(link, message)
+
+        monkeypatch.setattr(VirtualLink, "send", send_filtered)
+        pause_hosts(cluster, hosts, 0.4)
+        assert list_removed(cluster) == hosts and observation.list_causes() == [CauseKind.FAILURE]
+
+    run_script(pause_domain, **MONITORED_FLEET | {"cluster_sizes": (2,) * 9})

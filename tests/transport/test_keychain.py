@@ -322,3 +322,10 @@ def test_a_gateway_decodes_a_worker_s_forwarded_messages_as_any_client_does(role
         proof, "gateway", b"payload"
     )
     assert make_worker("b:1").verify_proof(proof, "gateway", b"payload").roles == {Role.WORKER}
+
+
+def test_a_single_placer_authenticates_to_a_worker_that_it_dials_without_sending_its_token():
+    worker, hello = make_worker("127.0.0.1:9"), make_placer().create_hello("127.0.0.1:9")
+    assert not hello.token and Role.PLACER in worker.verify_hello(hello).roles
+    with pytest.raises(ProtocolError):
+        make_worker("127.0.0.1:10").verify_hello(hello)
