@@ -63,3 +63,21 @@ def test_a_late_owner_sends_no_report_before_its_rows():
     counts = Counter(frame.window - WINDOW * 10 for frame in plane.list_delivered(RowFrame))
     assert [counts[window] for window in range(4, 8)] == [WORKER_COUNT] * 4
     assert [result.coverage for result in list(results)[-4:]] == [1] * 4
+
+
+def test_shed_sources_cost_no_further_frames():
+    plane, producer, results = start_data_plane()
+    sources = np.arange(WORKER_COUNT * LEAF_SIZE)
+    shed, admitted = sources[::LEAF_SIZE], sources[sources % LEAF_SIZE > 0]
+    for window in range(8):
+        start_ns = WINDOW * 10**9 + window * WINDOW_NS
+        plane.run_at((window + 1) / 10)
+        sent = admitted if window else sources
+        producer.record_gap(start_ns + WINDOW_NS, shed, plane.now)
+        plane.submit_readings(producer, sent, np.full(len(sent), start_ns), np.ones(len(sent)))
+        producer.set_watermark(start_ns + WINDOW_NS, sent, plane.now)
+        for step in range(10 if window < 7 else 24):
+            plane.run_at((window + 1) / 10 + step * 0.01)
+    counts = Counter(frame.window - WINDOW * 10 for frame in plane.list_delivered(RowFrame))
+    assert [counts[window] for window in range(4, 8)] == [WORKER_COUNT] * 4
+    assert [set(result.missing) for result in list(results)[-4:]] == [{f"sub-{index}" for index in shed}] * 4

@@ -18,6 +18,7 @@ from ridethrough.transport.node import Instant
 
 FRAME_SECONDS = 0.0003  # of the sender and the receiver
 MAX_LATE_SHARE = 0.25  # of an owner's sources; above it, the owner or its input is late, not those sources
+MAX_REPORT_SHARE = 0.25  # of a window, which a further frame to every worker may take for sources with a gap
 
 
 def _has_costly_sends(worker_count: int, schedule: WindowSchedule) -> bool:
@@ -57,7 +58,10 @@ class RowHold:
 
 
 class ReportFilter:
-    """A late owner that reported its unsealed sources would send twice the frames, and so stay late."""
+    """A late owner that reported its unsealed sources would send twice the frames, and so stay late.
+
+    So would one that reported the sources that it sheds. Without a report, a leaf waits until its next flush.
+    """
 
     def __init__(self) -> None:
         self._sealed_until = NO_INDICES  # at the previous report
@@ -73,6 +77,9 @@ class ReportFilter:
         """A source is late, not silent, if it has sealed a window since the previous report."""
         if not _has_costly_sends(worker_count, schedule):
             return unsealed
+        if worker_count * FRAME_SECONDS > MAX_REPORT_SHARE * schedule.window_ms / 1000:
+            has_no_gap = unsealed.reports >> wire.KIND_SHIFT & wire.UNSEALED != 0
+            unsealed = unsealed._replace(reports=unsealed.reports[has_no_gap])
         previous, self._sealed_until = self._sealed_until, sealer.sealed_until.copy()
         if unsealed.is_empty or len(previous) != len(self._sealed_until):
             return unsealed
