@@ -1,7 +1,7 @@
 # The joint solver for a primary and a standby epoch
 
-`solver/joint/` is complete, but no placer calls it, because the runtime runs one epoch. Only
-`benchmarks/placement/standby_epoch.py` reaches it. Every figure here is computed from placements; none is from a running cluster.
+Every figure here is computed from placements; none is from a running cluster. [standby-epoch.md](standby-epoch.md) has how a placer uses
+`solver/joint/`, and the later changes to its objective, its move price and its repair.
 
 ## Problem
 
@@ -120,16 +120,3 @@ After a power domain, a move price of 0.1, 0.3 and 1 restored 82.4, 81.5 and 75.
 - **Only lowering a cluster's limits when its machines do not pack** gave 88.8% on `reference-resources`, and more attempts did not help. Repacking within each cluster first gives 92.0%.
 - **A repair that dropped the standby.** Restoring protection after one cluster then started 1,200 copies. Keeping only those that still fit was hardly better when a root's
   cluster failed: one evicted upper operator takes every copy upstream with it. Upper copies now evict leaves' copies, and about 150 start.
-
-## Steps to switch it on
-
-1. An epoch needs a second assignment, and the commit check, the workers and the history checker must count capacity over both. `find_copied` is the solver's rule. Without machine
-   resources it shares by cluster, so the placer must give a shared operator one worker.
-2. Add a mask for pipelines without a standby epoch. Today the search may copy any pipeline, and all use the same sides.
-3. Call `plan_pair` for a deployment, `repair_pair` for a failure, and `restore_protection` afterwards and for a rebalance or an update. The last has a price on moves, but no limit,
-   and ignores `target_coverage`. `repair_pair` ignores deadlines, `RepairContext`, and the warm standbys of stateful operators, whose capacity must then count once.
-4. `EpochPair.machines` numbers the live machines of each cluster. Renumber it when a machine other than the last fails.
-5. Pass measured round trips to `Deadlines`, with the time for ingestion and processing as `reserved_ms`. Gateways and subscribers are not part of a path, and a late path still counts as covered.
-6. Compile the four kernels in `warm_up`; they take about 6 s.
-7. Use a pair only where it is better: compare `worst_case_coverages` and `expected_losses` with one placement, because of the bold rows.
-8. Then accept the key `standby_epoch`, and add it to `Placement`, `status` and the what-if table. `compute_risk_losses` has the rows.

@@ -1,5 +1,7 @@
 # Replication: off by default
 
+`standby_budget` was later replaced by the [standby epoch](standby-epoch.md).
+
 ## Problem
 
 Standbys lower the expected loss on paper (solver-standbys.md). In the runtime a standby has reserved capacity and, for a
