@@ -65,7 +65,8 @@ The target of 0.1 for each fault is missed. The first fault of each run cost 0.0
 traced run a planned step followed the failover by 0.26 s. Steps now wait for a second after a removal; the table precedes that.
 
 At full size, a healthy member was then removed 0.4 s after a repair, and another without a fault. A silence that begins within 0.5 s after any epoch now keeps the
-longer timeout, because the epoch's own work probably causes it. That was not measured again.
+longer timeout, because the epoch's own work probably causes it. That was not measured again at full size. With both changes, one further run of three
+faults each cost 0.04, 0.05 and 0.10 for a paused gateway, 0.06, 0.16 and 0.07 for a paused domain, and 0.17, 0.26 and 0.05 for a partition.
 
 ## The lease
 

@@ -175,3 +175,7 @@ The 3 s now restart whenever the lag has fallen by 0.5 s. Mean coverage in `test
 | 2 for 8, then 0.85 | 4 | 0.57 | 0.59 |
 
 A steady overload is unchanged, so the targets are missed as before: with four clients and this `f`, twice the saturation rate leaves two of them.
+
+In a ramp of 4 million readings/s every 5 s, on eight cores of an idle VM, the gateway carried 8, 12 and 8 million whole in three runs. Two steps higher it covered 2.1, 3.4 and
+2.6 million. In traces of such steps, the first measured throughput was 0.44 to 0.56 of the load, and the correction for the backlog then shed two thirds of the remaining
+clients' sources for about 2 s, to save a seventh of their cost. Draining only by whole clients was not tried.

@@ -67,3 +67,5 @@ and `test_the_backlog_of_a_stall_such_as_a_handover_sheds_nothing`. The third fi
 **Still open:** In the run that lost 2.59, the survivor was already saturated as the primary of every shard, and the loss began with the move. A move just
 before a deadline replays two windows, for 0.5 s or more, although the former primary has delivered the first. Moving just after a deadline, or
 replaying between requests, would shorten the pause; neither was built. Recovery from an overload still takes more than two windows.
+
+At 5bada28 the case lost no coverage in three of three runs, each on eight cores of an otherwise idle VM. No change was aimed at it, so the cause above may remain.
