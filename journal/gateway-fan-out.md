@@ -43,3 +43,22 @@ Of 16 regions, a gateway has a part in 7 at the start, and in 8.6 after seven fa
 **A late gateway doubled its frames.** On 70 VMs a gateway that was on time sent 547 frames per window, and a late one 1,000 to 1,800. At half of the slack an owner reports the sources that have not
 sealed, so that silence delays no result, and a late owner reported all of them. It now omits the sources that have advanced since its previous report, if they are over a quarter of its own. In a
 test with 96 workers that takes 192 frames to 96. The price is that the first window of a large outage waits for the next flush.
+
+## Three feedback loops
+
+On 70 VMs with 10 gateways, C37.118 took 25 s to recover from the loss of two, and HTTP never held. The guess was work in proportion to all 40,000 sources. A profile found
+little: one scan of about 1%. Most of the work is per frame and per reading. But three mechanisms added load to a gateway that was late.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A probe that was unanswered for one interval, 56 ms, opened a [tunnel](gateway-tunnels.md), and the direct answer closed it. Each of its messages is signed. | 8 to 11% of a starved gateway's samples were in receiving those, also without HTTP readings | A tunnel opens only if TCP has acknowledged nothing for 0.1 s. A real cut can take one more interval to notice. |
+| Shed sources were reported at half of the slack, in a second frame to every worker | Five gateways shed for 18 to 43 s, with twice their frames. In a test with 96 workers: 192 frames, now 96 | They are not reported if that would take over a quarter of a window. Results then wait for their release, and call them `cut_off`. |
+| The testbed's sender cancelled a request at its deadline, which closed the connection. A new one needs round trips for two handshakes and for its TCP window. | Nearly all of each sender's first 30 requests timed out, and 110 to 150 ms was common afterwards. The cause is inferred from that. | An attempt outlasts its request. A real sender needs the same. |
+
+So the first guess about HTTP, above, was right for real links. The delayed links do not model TCP's window.
+
+**Takeovers are paced** below a 500 ms deadline. The repair epoch used to give each survivor its part of the orphaned shards, while it was the only owner of others and was connecting to
+the repaired leaves. Now a gateway gains one shard a second, and none above 70% of a core. All steps are planned first and then deferred, because choosing among the free gateways would split the runs.
+The price is some seconds with one replica. The adapter also maps about one concentrator between two polls, not all of them.
+
+An unsaturated gateway now sheds only after a lag of 0.6 s. That was three intervals, which a 250 ms deadline makes 0.3 s.
