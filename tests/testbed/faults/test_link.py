@@ -140,7 +140,7 @@ async def test_a_data_partition_holds_batches(pair):
 
 @pytest.mark.parametrize(("traffic", "held_index"), [(Traffic.HEARTBEATS, 0), (Traffic.DATA, 1)])
 async def test_traffic_class_is_held_alone(pair, traffic, held_index):
-    messages = [Heartbeat(pair.link.network.keychain.incarnation, 0.0), Ping()]
+    messages = [Heartbeat(pair.link.network.keychain.incarnation), Ping()]
     pair.start_partition(traffic=traffic)
     for message in messages:
         pair.link.send(message)
