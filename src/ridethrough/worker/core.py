@@ -56,7 +56,7 @@ class WorkerCore:
 
     def handle_close(self, link: Link, now: Instant) -> None:
         self._control_time = self._work_time = -math.inf
-        self.operators.routes.handle_close(link, now.monotonic)
+        self.operators.handle_close(link, now)
         self.endpoint.handle_close(link, now.monotonic)
         self.control.handle_close(link, now)
 

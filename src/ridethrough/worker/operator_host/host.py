@@ -171,6 +171,12 @@ class OperatorHost:
         if retained_count and not self.retained_states:
             self._update_routes(now.monotonic)
 
+    def handle_close(self, link: Link, now: Instant) -> None:
+        self.routes.handle_close(link, now.monotonic)
+        for replica in self.replicas.values():
+            if replica.standby_epoch.reply_link is link:
+                replica.standby_epoch.reply_link = None
+
     def advance(self, now: Instant) -> float:
         """Run the replicas that have work, and return the time of the next call."""
         route_time = self.routes.advance(now.monotonic)
