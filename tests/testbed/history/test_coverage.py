@@ -50,3 +50,9 @@ def test_only_sources_that_are_complete_by_half_the_deadline_are_offered(changes
 def test_an_interval_limits_the_measurements():
     report = check_history(make_history(window_count=9), start_time=START + 2, end_time=START + 5)
     assert (report.window_count, report.readings_per_second) == (3, 200)
+
+
+def test_a_fault_is_charged_until_the_next_one_that_is_not_simultaneous():
+    faults = [FaultApplied(START + time, "slow", name, False) for name, time in (("a", 5.5), ("b", 5.51), ("c", 15.5))]
+    report = check_history(make_history(*faults, window_count=100))
+    assert [fault.lost_coverage_seconds for fault in report.faults] == [10, 10, 60]

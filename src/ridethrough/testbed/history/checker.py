@@ -186,6 +186,7 @@ class _HistoryChecker:
             if self._is_timed and delay > epochs.COMMIT_TIMEOUT:
                 message = f"epoch {number} was committed {delay:.1f} s after the detection"
                 yield Violation(Promise.FAILOVER, message, history.get_commit_time(number))
+        fault_times = [fault.record.time for fault in self._outages.faults]
         for fault in self._outages.faults:
             time, action, target = fault.record.time, fault.record.action, fault.record.target
             delay, is_repaired = epochs.measure_repair_delay(history, self._outages, fault, self._recording_end)
@@ -193,6 +194,6 @@ class _HistoryChecker:
             if self._is_timed and delay > epochs.COMMIT_TIMEOUT:
                 message = f"{action} {target}: operators stayed on down workers for {delay:.1f} s with a majority"
                 yield Violation(Promise.FAILOVER, message, time)
-            loss, recovery = self._meter.measure_loss(time), self._meter.measure_recovery(time)
+            loss, recovery = self._meter.measure_loss(time, fault_times), self._meter.measure_recovery(time)
             report.faults.append(FaultReport(time, action, target, loss, recovery, delay if is_repaired else None))
         report.fault_count = len(report.faults)

@@ -13,6 +13,7 @@ from ridethrough.testbed.history.records import ResultReceived
 from ridethrough.testbed.history.report import Report, WindowPoint
 from ridethrough.testbed.history.results import get_covered_sources
 
+SIMULTANEOUS_SECONDS = 0.1  # faults within this time are one, such as a domain's and the leading placer's
 FAULT_INTERVAL = 60.0  # a fault's LCS includes the windows due within this many seconds
 
 
@@ -66,9 +67,11 @@ class CoverageMeter:
             if result.coverage >= point.offered - 1e-11:
                 self._complete_results.append(result)
 
-    def measure_loss(self, fault_time: float) -> float:
-        start = bisect_left(self._due_times, fault_time)
-        return sum(self._lost_seconds[start : bisect_right(self._due_times, fault_time + FAULT_INTERVAL)], 0.0)
+    def measure_loss(self, fault_time: float, all_fault_times: list[float]) -> float:
+        """It ends at the next fault."""
+        later_times = (time for time in all_fault_times if time > fault_time + SIMULTANEOUS_SECONDS)
+        start, end_time = bisect_left(self._due_times, fault_time), min([fault_time + FAULT_INTERVAL, *later_times])
+        return sum(self._lost_seconds[start : bisect_right(self._due_times, end_time)], 0.0)
 
     def measure_recovery(self, fault_time: float) -> float | None:
         position = bisect_right(self._complete_results, fault_time * 1000, key=lambda result: result.window_end_ms)

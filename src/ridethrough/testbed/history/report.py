@@ -41,7 +41,7 @@ class FaultReport(msgspec.Struct, frozen=True):
     time: float
     action: str
     target: str
-    lost_coverage_seconds: float  # in the following 60 s, which may contain later faults
+    lost_coverage_seconds: float  # until 60 s later or the next fault
     recovery_seconds: float | None  # until a result with everything offered, for the fault's window or a later one
     commit_seconds: float | None  # from the injection until an epoch assigns nothing to the faulted workers
 
