@@ -193,3 +193,25 @@ The checker also reported two alerts on deviations below one sigma in that run.
 ## Run 6: after those fixes
 
 **Question.** Do the surviving epoch's windows now pass the repair, and do ten gateways hold? Both failures had come from one saturated VM, which a single machine cannot show.
+
+70 VMs as in run 2, seed 2, 39 core-hours. Faults were 15 s apart.
+
+| Phase, 2f6cd64 | 8 producers: half, 90%, last | C37.118 | HTTP | Limit |
+|---|---|---|---|---|
+| Producers or gateways have sent their rows | 8, 10, 11 | 45, 80, 109 | 191, 236, 248 | 1 |
+| Workers with only leaves have sent | 22, 28, 49 | 60, 82, 100 | 126, 223, 254 | 12 |
+| The other workers have sent, classifiers too | 36, 53, 94 | 77, 101, 152 | 152, 237, 259 | 33 |
+| The subscriber has the result; slowest 1% | 88; 143 | 135; 216 | 226; 229 | 44 |
+| On-time coverage before the first fault | 100% | 99.94% | Under 25% | |
+| Workers' cores; gateways' cores | 20.5 | 31.0; 7.1 | 26.2; 6.4 | |
+| LCS of a crash; a pause; a partition | 0.10; 0.68; 0.25 | 6.6; 4.4; 3.7 | | |
+
+From producers, the windows before the repair had 92%, as planned, and **those after it 10 to 75%.** A root's VM runs the whole upper tree and the classifiers, and is 55% busy at rest.
+The repair opened about 1,100 links for a new standby tree. That blocked the VM for about 200 ms, and its backlog took 600 ms to drain. So [the repair now starts few copies](standby-epoch.md).
+A preparation that started 1,000 copies cost 0.18 of the pause's 0.68.
+
+C37.118 held until the first fault, but its gateways took 0.53 to 0.94 cores, so the loss of two saturated the others.
+
+## Run 7: a smaller repair
+
+**Question.** Does the smaller repair keep every window at 90%, do the cheaper gateways ride through a fault, and are the wide workload's classifiers now on time?
