@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from pathlib import Path
 
@@ -29,9 +30,10 @@ async def require_complete_results(machines):
     results, count = [], len(PIPELINE.sources)
 
     async def send_readings(producer):
-        while True:
-            await producer.send(range(count), [time.time_ns()] * count, [2.0] * count)
-            await asyncio.sleep(0.05)
+        # The timestamps follow a schedule, because this process also starts the servers. A jump would lose its window.
+        for timestamp_ns in itertools.count(time.time_ns(), 50_000_000):
+            await asyncio.sleep((timestamp_ns - time.time_ns()) / 1e9)
+            await producer.send(range(count), [timestamp_ns] * count, [2.0] * count)
 
     async def collect_results(reader):
         async for result in reader.subscribe("grid", "root"):
