@@ -47,7 +47,8 @@ class RecordingPipeline:
     name, start_ns, max_lead_ns = "grid", 0, 5 * 10**9
     graph = SimpleNamespace(window_ms=WINDOW_MS, deadline_ms=2000, depth=1)
     view = SimpleNamespace(deployment=SimpleNamespace(catalog_digest=b"catalog"))
-    producer = SimpleNamespace(view=view, catalog_indices=np.arange(1))
+    core = SimpleNamespace(sealer=SimpleNamespace(held_values=SimpleNamespace(sources=())))
+    producer = SimpleNamespace(view=view, catalog_indices=np.arange(1), core=core)
     allowed_lateness_ms, declared_counts = 100, np.zeros(1, np.int64)
 
     def __init__(self):
