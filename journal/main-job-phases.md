@@ -143,14 +143,6 @@ a gateway shards whose sources share workers.
 Every window ended that way, from the first on. Probably a cancelled request closes its connection, so the next needs five round trips in the 100 ms that remain. That was not
 confirmed, and so it is unknown whether the gateways could meet this deadline. A test needs delayed links on one machine, which the testbed lacks.
 
-## What stands in the way
-
-| Gap | Measurement |
-|---|---|
-| Workers take 12.5 cores, not 8 | A wake-up that sends costs about 280 µs with cold caches, and a window has 2,400 frames. Workers are already filled to their declared capacity. |
-| 75 ms against the limit of 44 | 8 ms are the slowest producer's clock and seal. From the last leaf to the subscriber there are three one-way trips, and 12 ms in the root's cluster. |
-| A repair reaches the workers in 227 to 379 ms, not 140 | Silence takes 220 ms to agree on, and the epoch 135 to 150 ms more. |
-
 ## The reference workload, against the previous data plane
 
 `ride_through domain --seeds 843`, 1,200 workers on an idle 32-core VM, three alternating runs. All 18 faults had LCS 0.
@@ -215,3 +207,38 @@ C37.118 held until the first fault, but its gateways took 0.53 to 0.94 cores, so
 ## Run 7: a smaller repair
 
 **Question.** Does the smaller repair keep every window at 90%, do the cheaper gateways ride through a fault, and are the wide workload's classifiers now on time?
+
+70 VMs as in run 2, seed 2, 44 core-hours. Faults were 20 s apart. No run had a violation.
+
+| Phase, b7aa98e | 8 producers: half, 90%, last | Wide | C37.118 | HTTP | Limit |
+|---|---|---|---|---|---|
+| Producers or gateways have sent their rows | 6, 10, 11 | 11, 15, 16 | 44, 74, 105 | 139, 188, 208 | 1 |
+| Workers with only leaves have sent | 19, 26, 37 | 23, 30, 53 | 54, 72, 96 | 117, 191, 233 | 12 |
+| The other workers have sent, classifiers too | 32, 43, 80 | 38, 57, 110 | 70, 97, 153 | 138, 213, 253 | 33 |
+| The subscriber has the result; slowest 1% | **79; 100** | 94; 233 | 136; 234 | 235; 238 | 44 |
+| On-time coverage before the first fault | 100% | 99.99% | 99.86% | 81% | |
+| Workers' cores; waiting for a core | 17.3; 8.1 | 22.4; 11.3 | 36.0; 44.2 | 26.0; 21.4 | |
+| Gateways' cores, of ten | | | 6.1 | 5.9 | |
+| LCS of a crash; a pause | 0.021; 0.17 | | 0.69; 1.22 | 7.6; 8.8 | |
+
+| The root's power domain, producers: half, 90%, last | Crash | Pause | Partition | Limit |
+|---|---|---|---|---|
+| Placers agree | 40 | 185 | 141 | 40 |
+| Placers send the epoch | 202 | 241 | 217 | 61 |
+| Workers have activated it | 234, 255, 329 | 267, 297, 441 | 242, 261, 415 | 71 |
+| The subscriber has a full result | 439 | 728 | 532 | 115 |
+| Lowest window; LCS | 89.7%; 0.021 | 38%; 0.172 | 87.4%; 0.026 | |
+
+No window was missing. The pause met an unprotected pipeline: a slow cluster's evacuation and return had postponed the rebalance after the crash. The median host was 12% busy, and the
+last leaves were on VMs that lost a fifth of their CPU time. This run had the smaller repair, and workers that agree on the round trip; their gains were separated only on one machine, in
+[the standby epoch](standby-epoch.md) and [its data plane](standby-data-plane.md).
+
+## What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| Workers take 12.5 to 13.3 cores without a standby epoch, not 8 | A wake-up that sends costs about 280 µs with cold caches, and a window has 2,400 frames. Workers are already filled to their declared capacity. |
+| 79 ms against the limit of 44 | 10 ms are the slowest producer's clock and seal. From the last leaf to the subscriber there are three one-way trips, and 12 ms in the root's cluster. |
+| LCS 0.021 and 0.026, not 0.02 | Each window before the repair costs 0.008, and the workers have it after 234 to 267 ms. After a crash, 160 ms pass between the first cluster's failure and the epoch. |
+| A fault soon after another | The small repair leaves a worst case of 7 to 37% until a rebalance, 6 to 12 s after the last change. Restoring it at once saturated the root's VM. |
+| Gateways | Replicas double the row frames, to 7,500 frames per window, and a gateway takes 0.6 cores before it takes over any shard. See [gateways at real round trips](gateway-fan-out.md). |
