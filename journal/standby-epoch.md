@@ -51,6 +51,7 @@ The last is a trade. At full size the handshakes of a new standby tree saturated
 | 1 s, one epoch; without fallback links; `standby_budget` 0.2 | 0; 0; 0 | 0; 0; 0 | 0.45; 0.51; 0.48 | 105; 116; 115 |
 | 1 s, standby epoch | 0 | 0 | 0.53 | 297 |
 
+The runs with `standby_budget`, at 1 s and the first of each other row fell partly in a period of memory exhaustion on that machine.
 A pause misses the target of 0.02: its repair is committed after 356 to 415 ms, so three or four windows have 91%. Classifiers lost up to 0.2 in a pause, against a
 target of 0.05, and one lost a window in a rebalance. One further run at 100/500 ms lost 13.7 while another program exhausted the machine's memory.
 
@@ -87,6 +88,8 @@ Only the building was shortened. A preempted search also ends before its packing
 
 ## Open
 
+- Any membership change cancels a rebalance's search or preparation, which take 6 to 9 s together at full size. In one run a cluster's eviction and return
+  kept the pair unprotected for 14 s after a join, and the next pause cost 0.17. The crash and the partition of that run cost 0.021 and 0.026.
 - At 85% utilization a domain's loss sheds, and the rebalance then moves 1,600 to 1,900 operators for a worst case of 33 to 37.
 - With `repair = false` nothing rebalances, so lost copies return only with a deployment.
 - In a full fleet the classifiers' standbys are allocated before the root's copy, which can leave the first output unprotected until the rebalance.

@@ -130,7 +130,7 @@ class Reconciler:
         epoch, cause, settings = state.epoch, state.epoch.placement.cause_kind, self._controller.settings
         placement = state.clusters, state.record.get_machine_demands()
         self._rebalance_stop[0] = 1
-        is_pending = state.needs_rebalance(settings)
+        is_pending = state.needs_rebalance(settings) or state.reached_move_limit(previous)
         if cause is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
             is_pending &= self._placement is None or not all(map(np.array_equal, self._placement, placement))
         self._placement = placement

@@ -30,8 +30,8 @@ def simulate_rebalances(
         proposal = Proposal(state, state.specification, change, settings, measurements)
         if (solution := proposal.rebalance_placement(np.zeros(1, dtype=np.uint8))) is None:
             break
-        state = proposal.build_state(solution, state.epoch.number + 1, 0)[0]
-        if state.is_rebalanced and not is_requested:
+        previous, state = state, proposal.build_state(solution, state.epoch.number + 1, 0)[0]
+        if state.is_rebalanced and not (is_requested or state.reached_move_limit(previous)):
             break
     return state
 

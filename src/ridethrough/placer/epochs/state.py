@@ -16,9 +16,11 @@ from ridethrough.placer.planning.fleet import Allocation, list_machine_indices
 from ridethrough.solver.joint.scoring import compute_risk_losses, compute_worst_coverages
 from ridethrough.solver.objective import compute_pipeline_losses
 from ridethrough.solver.planner import STEP_MOVE_LIMIT
+from ridethrough.solver.problem import count_moves
 from ridethrough.solver.repair.context import RepairContext
 
 MAX_OPERATORS_FOR_ONE_REBALANCE = 4 * STEP_MOVE_LIMIT  # two steps then come within about 1% of further ones
+MAX_MOVES_OF_LAST_REBALANCE = 3 * STEP_MOVE_LIMIT // 2
 MAX_SETTLED_IMPORTANCE = 0.01  # a share of all value
 MIN_PROTECTED_COVERAGE = 0.5  # of the worst case; monitoring/alerts.yml has the same value
 
@@ -51,6 +53,13 @@ class State:
         """Whether this epoch ends a rebalance. A larger problem continues until no step is worth its moves."""
         is_rebalance = self.epoch.placement.cause_kind is CauseKind.REBALANCE
         return is_rebalance and int(np.sum(~self.is_settled)) <= MAX_OPERATORS_FOR_ONE_REBALANCE
+
+    def reached_move_limit(self, previous: "State | None") -> bool:
+        """Whether this rebalance of `previous` used most of its two steps' moves, so that another may gain more."""
+        is_rebalance = self.epoch.placement.cause_kind is CauseKind.REBALANCE
+        if not is_rebalance or previous is None or previous.epoch.deployments != self.epoch.deployments:
+            return False
+        return count_moves(previous.clusters, self.clusters) > MAX_MOVES_OF_LAST_REBALANCE
 
     def needs_rebalance(self, settings: PlacerSettings) -> bool:
         """A planned change sheds nothing, so only a rebalance exchanges running operators for better shed ones."""
