@@ -6,7 +6,7 @@ Three designs can carry a 250 ms deadline through the loss of a power domain. Al
 |---|---|---|---|
 | Measured on | The product, 70 VMs | **A prototype,** 60 workers on one machine with delayed writes | The product, 70 VMs |
 | LCS of the root's domain | 0.07 to 0.38, in 7 faults | 0 in 12 faults; at 40 ms, 0.1 in 1 of 12 | 0.021 and 0.026; 0.17 when unprotected |
-| Missing windows | 1 to 3 | None; one at 40 ms | None |
+| Missing windows | Yes | None; one at 40 ms | None |
 | Capacity in use before a fault | 70% | 70% | Up to all of it |
 | Frames per window | 2,400 | As repair alone, by design, and an acknowledgement for each row frame | 4,400 |
 | Workers' cores | 12.5 to 13.3 | Not comparable: 0.36 without authentication, classifiers or placers | 17.3 |
@@ -17,6 +17,6 @@ it restores full coverage, and its slowest window took 204 ms. It was not built 
 
 - It covers only the failures that were planned: five power domains. The loss of the root's region, cluster or machine, a stall or a cut link still costs a repair. The standby epoch covers all 77 single failures.
 - Every link of all six placements must be open beforehand. At full size, opening 1,100 links blocked a root's VM for 200 ms, and each machine's change would renew them.
-- Its timeout is a round trip and 30 ms. On the VMs the last worker has its rows 27 to 53 ms after the last producer has sent them, and a producer that stalls would switch everybody.
+- Its timeout is a round trip and 30 ms. On the VMs the last worker has its rows 19 to 38 ms after the last producer has sent them, and a producer that stalls would switch everybody.
 
 The last two are inferences from the other runs. Starting a prepared repair without the placers' round trips remains the way to take the standby epoch's 0.02 toward 0.
