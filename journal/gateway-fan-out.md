@@ -62,3 +62,27 @@ the repaired leaves. Now a gateway gains one shard a second, and none above 70% 
 The price is some seconds with one replica. The adapter also maps about one concentrator between two polls, not all of them.
 
 An unsaturated gateway now sheds only after a lag of 0.6 s. That was three intervals, which a 250 ms deadline makes 0.3 s.
+
+### Result
+
+One run each on 70 VMs, with 1,200 workers and 10 gateways. The second has all of these changes and others, so it does not show what each gains. No checked result was wrong.
+
+| | Before | After |
+|---|---|---|
+| C37.118: lost coverage-seconds by a crash; by a pause | about 6.6; 4.4 | 0.69; 1.22 |
+| Until the first full result after the crash | 24.8 s | 2.0 s |
+| Cores of all gateways | 7.1 | 6.1 |
+| HTTP: coverage before the fault | never full | 81% |
+| Cores of all gateways | 6.4 | 5.9 |
+
+**Neither input meets the target, and the CPU time was not halved.** The tunnel change alone has no measurable gain on a busy machine with 60 workers. In three alternating runs the gateways took
+1.48 to 1.84 cores without it and 1.59 to 1.95 with it. Only the omitted reports have a gain of their own, in the test above.
+
+### Open
+
+- HTTP answers still take from 90 ms to over the deadline, also on open connections. So closed connections were at most a part of the cause. Gateways take 0.4 to 0.8 cores, and the first rows leave
+  45 to 150 ms after a window's end. A request waits for its slowest primary and backup, and a shard's rows wait while its backup is down.
+- Pacing causes an epoch each second. In the planner alone, with 9 gateways, that ends 5 to 16 steps after two have returned. On the VMs it hardly ended: one gateway was evicted four times before
+  the first fault. No rebalance ran in that time. The reconciler does not postpone one for such epochs, but does for slow workers, and there were four evacuations. That was not verified.
+- Sources that stay silent still cost a second frame per window to each of their workers.
+- A gateway connects to the forwarders of all of its workers, which is most of the fleet, at 50 TLS handshakes a second. That cost was not measured.
