@@ -25,10 +25,13 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Loading and validating documents](document-loading.md)
 - [The estimate of a total](estimate.md)
 - [Evacuating slow groups](evacuation.md)
+- [Repair alone, contingency epochs or a standby epoch](failover-designs.md)
 - [Estimating failure probabilities](failure-probabilities.md)
 - [Fault tests on real processes](fault-tests.md)
+- [Aliases, CFG-3, and the registry's real replies](feed-formats.md)
 - [Fleet time](fleet-time.md)
 - [Tuning Flink as a fair peer](flink-tuning.md)
+- [Gateways at real round trips](gateway-fan-out.md)
 - [Gateway: one Kafka topic and 40,000 devices](gateway-full-rate.md)
 - [Gateway: gaps in an input](gateway-gaps.md)
 - [Gateway ingest: formats and speed](gateway-ingest.md)
@@ -38,8 +41,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cost of an HTTP request on the array data plane](gateway-request-costs.md)
 - [Tunnels between gateways](gateway-tunnels.md)
 - [Searching general DAGs](general-dags.md)
+- [Held values](held-values.md)
 - [The history checker](history-checker.md)
 - [Forwarding of HTTP readings](http-forwarding.md)
+- [A state's in-sync replicas](in-sync-replicas.md)
 - [The joint solver for a primary and a standby epoch](joint-solver.md)
 - [Mapped JSON](json-mapping.md)
 - [Binding Kafka sources to partitions](kafka-binding.md)
@@ -50,6 +55,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Where the main job's time goes](main-job-phases.md)
 - [A placer's memory, and its stalls on deployment](memory.md)
 - [Observing results without stalling the placer](monitoring.md)
+- [Code versions of users' kinds](operator-code-versions.md)
 - [Operator processes and state](operator-state.md)
 - [Coverage past saturation](overload.md)
 - [What ownership did to the main job](ownership-main-job.md)
@@ -64,7 +70,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Figures of frame protocol 1](protocol-1-figures.md)
 - [Recovery: from a fault to a full result](recovery.md)
 - [Reducing in the producer](reduced-batches.md)
+- [A placer's links and work follow the clusters](relayed-workers.md)
 - [Unprepared repairs, and the cost of a rebalance](repair-latency.md)
+- [Replay](replay.md)
 - [Replication: off by default](replication.md)
 - [Send reports that seemed inconsistent](send-reports.md)
 - [Separate machines, and ten times the size](separate-machines.md)
@@ -77,12 +85,16 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The local search](solver-search.md)
 - [Choosing standbys](solver-standbys.md)
 - [Source ownership: claims and fences](source-ownership.md)
+- [Both epochs of a commit in the data plane](standby-data-plane.md)
+- [Stateful operators in the standby epoch](standby-epoch-state.md)
+- [The placer's standby epoch](standby-epoch.md)
 - [Commit latency when etcd's leader is lost](store-failover.md)
 - [How does the store survive a rolled-back disk, with etcd's public interfaces only?](store-generations.md)
 - [Which history does a cold start continue?](store-histories.md)
 - [etcd's memory under faults](store-memory.md)
 - [When may a restarted etcd member vote?](store-rejoin.md)
 - [Answering "what happened to this substation?"](substation-look-up.md)
+- [The tenfold workload on separate machines](tenfold.md)
 - [Review of the fault tests](test-review.md)
 - [Partitions without root](testbed-partitions.md)
 - [Running 1,200 workers on one machine](testbed-processes.md)
