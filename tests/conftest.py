@@ -1,5 +1,6 @@
-"""Lets a plain `pytest` find the commands that scripts/test puts on PATH, and marks the tests that need a disk."""
+"""Puts the commands of scripts/test on PATH, marks the tests that need a disk, and shortens garbage collections."""
 
+import gc
 import os
 import sys
 from pathlib import Path
@@ -26,3 +27,11 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if item.nodeid.startswith(DURABILITY_PATHS):
             item.add_marker("durability")
+
+
+@pytest.fixture(autouse=True)
+def freeze_heap(request):
+    """A cluster test's clients run in this process, which a full collection of pytest's objects stalls for 0.3 s."""
+    if request.node.get_closest_marker("cluster"):
+        gc.freeze()
+        request.addfinalizer(gc.unfreeze)
