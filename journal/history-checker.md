@@ -153,3 +153,6 @@ siblings share was decoded with the first sibling's sources; that shape arose on
 | `fault_campaign --fast`, seeds 1001 and 1002 | 10,752 results; 135 faults | 0 | |
 
 The promise check ran on a shared machine, with overlapping faults, so it could judge the availability of only 15% of the windows.
+
+After the fixes, a fourth promise check at 100/250 ms on 4963cf2 had no wrong result in 55,486, of which 12,519 were a standby epoch's, with 29 faults. In 13 of
+the 374 windows that it judged, a result lacked some sealed sources; those were not traced. On 27d472f, 1,111 overlapping schedules and 1,141 with `--dismissals` all passed.
