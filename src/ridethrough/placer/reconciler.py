@@ -45,6 +45,7 @@ DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
 ADJUSTMENT_RETRY_DELAY = 10.0
 REBALANCE_RETRY_DELAY = 5.0  # after one that failed, or that was stopped for an epoch that was never committed
 MAX_LISTED_REFUSALS = 100
+COMMIT_PENDING = "the store has not confirmed its commit"
 
 
 @lru_cache(maxsize=1)
@@ -153,7 +154,9 @@ class Reconciler:
         self.membership.update_failures(self._select_removable(agreed, now.monotonic), now, self._detector.members)
         self.gateways.update_failures(agreed, now)
         reason, has_failures = None, bool(agreed.failed or self._detector.get_votes().failed)
-        if has_failures:
+        if has_failures and not blocking_reason and self._tasks.is_running("commit"):
+            reason = COMMIT_PENDING  # another selection would only take the event loop from that commit
+        elif has_failures:
             reason = self._start_commit(blocking_reason or self._select_repair(agreed, now), now)
         if change := self.gateways.select_repair(has_failures or bool(self._detector.suspects), now):
             gateway_reason = self._start_commit(blocking_reason or change, now)
@@ -215,10 +218,11 @@ class Reconciler:
     def _select_repair(self, agreed: Votes, now: Instant) -> MembershipChange | str:
         state, members = self._controller.get_state(), self._detector.members
         decided, late = agreed.failed, agreed.late & members
-        if decided and not late.isdisjoint(self._detector.suspects):  # their longer timeouts are not awaited
-            decided = decided.union(*explain_lateness(state, decided & members, late - decided).values())
+        rest = self._detector.exclude_failed_domains(decided)
+        if rest and not late.isdisjoint(self._detector.suspects):  # their longer timeouts are not awaited
+            decided = decided.union(*explain_lateness(state, rest & members, late - decided).values())
         is_prepared = agreed.failed in state.prepared_failures
-        is_settled = bool(decided) and self._detector.is_settled(decided, is_prepared)
+        is_settled = bool(decided) and self._detector.is_settled(decided, is_prepared or rest != agreed.failed)
         change = self.membership.select_failures(len(members), is_settled, now.monotonic, is_prepared)
         if not isinstance(change, MembershipChange):
             return change
@@ -276,4 +280,4 @@ class Reconciler:
         if change.cause is not CauseKind.OWNERSHIP:
             self._rebalance_stop[0] = 1
         self._tasks.start_task("commit", commit_change, now, on_failure=self._leadership.record_commit_failure)
-        return "the store has not confirmed its commit"
+        return COMMIT_PENDING

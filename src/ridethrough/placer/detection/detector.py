@@ -89,7 +89,7 @@ class FailureDetector:
         """Whether no further member is likely to fail together with `agreed`.
 
         A large fleet always has a stalled machine, so a few undecided members of unrelated domains are not awaited.
-        With `is_domain`, `agreed` is a whole domain that no other contains, so every other member is unrelated.
+        With `is_domain`, `agreed` has a whole domain that no other contains, so every other member is unrelated.
         """
         undecided = self.ballot.failed - agreed
         for cluster in set(map(self._list_neighbors, self.suspects - agreed)):
@@ -99,6 +99,9 @@ class FailureDetector:
         if len(undecided) > MAX_UNEXPLAINED_SHARE * len(agreed):
             return False
         return is_domain or not (undecided and self._get_groups().share_domain(undecided, agreed))
+
+    def exclude_failed_domains(self, failed: frozenset[int]) -> frozenset[int]:
+        return self._get_groups().exclude_failed_domains(failed) if failed else failed
 
     def is_fleet_silent(self, now: float) -> bool:
         return now > self._report_time + self._report_timeout + self.timeouts.ceiling

@@ -86,10 +86,14 @@ class EvictionPolicy:
     def extend_repair(
         self, state: State, repair: MembershipChange, late: frozenset[int], now: Instant
     ) -> MembershipChange:
-        """Add the groups whose other members are mostly `late`. They would time out too, in many further epochs."""
+        """Add the groups whose other members are mostly `late`. They would time out too, in many further epochs.
+
+        A failed domain is explained already, and implicates no group with which it shares clusters.
+        """
         failed, late = frozenset(repair.failed), late.difference(repair.failed)
-        groups = explain_lateness(state, failed, late).values() if late or state.epoch.evacuations else ()
-        symptoms = {key: Symptom.STALLED for group in groups if not group <= failed for key in group & failed}
+        rest = self._detector.exclude_failed_domains(failed)
+        groups = explain_lateness(state, rest, late).values() if rest and (late or state.epoch.evacuations) else ()
+        symptoms = {key: Symptom.STALLED for group in groups if not group <= failed for key in group & rest}
         if not symptoms or isinstance(change := self._select_groups(state, symptoms, late, now), str):
             return repair
         return replace(change, failed=failed.union(change.failed), detected_ms=repair.detected_ms)

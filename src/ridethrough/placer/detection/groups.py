@@ -49,6 +49,13 @@ class FailureGroups:
         """Return the index and the clusters of each domain of the cluster with `members`."""
         return [(index, self._domains[index]) for index in sorted(self._cluster_domains[members])]
 
+    def exclude_failed_domains(self, failed: frozenset[int]) -> frozenset[int]:
+        """Return `failed` without each wholly failed domain of several clusters that no other one contains."""
+        domains = [set(clusters) for clusters in self._domains.values() if len(clusters) > 1]
+        whole = (item for item in domains if all(members <= failed for members in item))
+        largest = (item for item in whole if not any(item < other for other in domains))
+        return failed.difference(*(members for item in largest for members in item))
+
     def share_domain(self, first: Set[int], second: Set[int]) -> bool:
         """Return whether some member in `first` has a cluster or a domain in common with one in `second`."""
         clusters = [{self.clusters[key] for key in keys if key in self.clusters} for keys in (first, second)]
