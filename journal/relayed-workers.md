@@ -31,17 +31,22 @@ Unless they say otherwise, the figures are from single runs on a shared machine 
 
 ## Results
 
-`python -m benchmarks.control_plane.reaction --seeds 1 --rest 12`, with 12,000 emulated workers on 24 shared cores. The decisions were not measured one by one.
+`python -m benchmarks.control_plane.reaction --seeds 1 --rest 9 --max-linked-workers N`, with 12,000 emulated workers on an idle VM of 32 cores. Three alternating runs
+of each, as the median and the range. The columns differ only in decision 7. The others were not measured one by one.
 
-| | Before | Decisions 1 to 7 |
-|---|---|---|
-| A placer's descriptors at rest | Over 12,000 | 1,986 |
-| Crash, until the proposal; until a client has the epoch (s) | 0.35; 0.48 | 0.17; 0.29 |
-| Pause (s) | 0.24; 0.40 | 0.35; 0.59 |
-| A placer at rest (cores) | 0.34 | 0.39 |
-| Start | 41 s, 4 epochs | 34 s, 1 join |
+| | Every link | Dismissal | Target |
+|---|---|---|---|
+| A placer's descriptors at rest | 12,050 | 2,020 | |
+| Crash, until the proposal (s) | 0.32 (0.31-0.35) | 0.26 (0.19-0.29) | |
+| Until a client has the epoch | 0.45 (0.41-0.46) | 0.41 (0.30-0.44) | 0.3 |
+| Pause, until the proposal (s) | 0.23 (0.17-0.27) | 0.24 (0.23-0.29) | |
+| Until a client has the epoch | 0.37 (0.32-0.41) | 0.44 (0.42-0.48) | 0.3 |
+| A placer at rest (cores) | 0.31 (0.31-0.34) | 0.40 (0.39-0.40) | 0.25 |
+| Start (s) | 36 (30-37) | 35 (32-36) | |
 
-The machine's load was 25 to 30 before and 45 now, so only the first and the last row compare.
+So dismissal bounds the links, and at this size gains nothing else: a crash is a little sooner, a pause a little later, and rest costs more. The rest was measured
+about 15 s after the dismissals, and its extra cost was not profiled. It stays on because the links otherwise grow with the workers, and reach this machine's limit at 20,000.
+[tenfold.md](tenfold.md) has the run on separate machines.
 
 `python -m benchmarks.main_job tenfold --duration 14 --interval 18 --faults FAULT -- --workers-per-cluster 2`, without TLS, on a 32-core VM that ran nothing else.
 Of six runs, three lost 20 to 30% of their CPU time to the host; two of them timed out, and one delivered almost nothing. The others:
