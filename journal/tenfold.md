@@ -41,7 +41,7 @@ against a target of 0.25, and has 2,536 descriptors. It was not profiled.
 | An unprepared repair waited for any silent cluster of a region that overlaps the domain | By reading the code; on these hosts some cluster is always silent | A whole domain does not wait for a few others |
 | The pause's repair was not prepared | It came 3 s after a rebalance's preparation, and each epoch discards the prepared repairs | None |
 | The crash's prepared repair started after 0.5 s | Not found. Every host applied the fault within 7 ms. Starved hosts may close their sockets late. | None |
-| The full result follows the activation by 2 to 3 s | The last workers activate after 3 to 5 s. Whether those are the starved hosts, or workers that no early copy of the epoch reached, was not examined. | None |
+| The full result follows the activation by 1.6 to 2.7 s | Not found. After the crash, 90% had activated it by 0.9 s and the last by 2.9 s, and three windows lost coverage. The 5.05 s of the other two faults is their reversal, so those are probably the domain's own workers. | None |
 
 The emulated benchmark showed none of this, because no worker there stays late. It needs hosts that are persistently slow.
 
