@@ -4,7 +4,7 @@
 so their gain at this size is not measured.
 
 12,000 workers ran on 200 VMs, with 5 placer hosts, 20 load hosts and a subscriber, TLS, 20 million readings a second and 1 s windows, at commit 2660062. The command was
-`python -m benchmarks.main_job tenfold`, with a crash, a pause and a partition of 5 s each, 36 s apart. The ledgers of two producers were not fetched, and were
+`python -m benchmarks.main_job tenfold`, with a crash, a pause and a partition of 6 s each, 36 s apart. The ledgers of two producers were not fetched, and were
 regenerated from the load's schedule. With them, 1,494 results had no violation. The traces of 23 hosts are missing.
 
 ## Where the time goes
