@@ -20,3 +20,9 @@ it restores full coverage, and its slowest window took 204 ms. It was not built 
 - Its timeout is a round trip and 30 ms. On the VMs the last worker has its rows 19 to 38 ms after the last producer has sent them, and a producer that stalls would switch everybody.
 
 The last two are inferences from the other runs. Starting a prepared repair without the placers' round trips remains the way to take the standby epoch's 0.02 toward 0.
+
+## Flink
+
+With 10 workers on loopback, tuned Flink restarts within a 250 ms deadline and loses nothing unless its leader fails too, which costs 0.3 to 0.4. Two active copies lose nothing at 50%
+utilization; at 70% they would not fit. So at this size the standby epoch gains only in the leader's failure, and in CPU time. It takes 0.47 s to return to full coverage after a pause, against 0.14 s with
+1 s windows and no standby epoch; that was not diagnosed. [The benchmarks](../docs/benchmarks.md#against-flink) have the table.
