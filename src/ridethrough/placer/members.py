@@ -44,6 +44,9 @@ class PlacerMembers:
         ready = {index for index, item in heard.items() if item.store and item.store.has_quorum and item.is_verified}
         voters = report.voter_indices if report.generation else current.indices
         self.candidates = tuple(placer for placer in target if placer.index not in current.indices)
+        # A successor that answers at a member's address proves that it is down, although its heartbeat has not expired.
+        taken = {placer.address for placer in self.candidates if placer.index in heard}
+        ready -= {placer.index for placer in current.members if placer.address in taken}
         surplus = [placer for placer in current.members if placer.index not in {item.index for item in target}]
         surplus.sort(key=lambda placer: (placer.index in voters, placer.index in ready))
         if not self._evidence.is_verified:
