@@ -48,3 +48,18 @@ unauthenticated connection of the host that has the most.
 - A worker's TLS certificate names its host, which a placer may share. Only the unit's `SocketBindDeny` keeps it off a
   stopped placer's ports. That and the wait for the clock passed `systemd-analyze verify`, but did not run under systemd.
 - Connections that present a valid token are not limited.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Trust
+
+Workers run users' code, so they receive no credential that works elsewhere. A client sends its token only to placers, which
+certify its random key; it signs each worker's address with that key. A worker's incarnation is the hash of its key. Placers
+sign epochs with a key derived from their token, and an unsigned relayed epoch is refused. Because a host may have missed a
+rotation, a majority of the placers decides which tokens a worker accepts, and which placer keys are retired.
+A producer's token can claim sources, and changes nothing else. Only the `gateway` role gets shards, or reaches another gateway's peer port.
+
+A frame is one MessagePack message of at most 64 MiB, of a type that the sender's role permits. A sender drops and logs a larger one. Nothing is unpickled. An
+unauthenticated connection is closed after 10 idle seconds, or once a port has 2,048 of them.

@@ -65,3 +65,19 @@ because the checker accepted a later failed request as a change's cause. With th
 
 The guess behind the third row, that placers competing for the head made the tail, explained only part of it. Timing each
 step showed version reads waiting 8 s at another follower, each loading the same epoch by itself.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### HTTP API
+
+With `If-Match: VERSION`, a change never overrides a later one to the same object. With a unique
+`Ridethrough-Request-Id` too, it takes effect at most once, even across a restore. A repeat gets the original report with `is_repeat`:
+after 16 further epochs only its `epoch` and `committed`, and after 16 further requests to the object, 412. The CLI and
+`AdminClient` send both. A change is refused once its connection has closed, or, without `If-Match`, if it may have waited through
+a stall of 1 s. A placer that cannot confirm that it is current refuses reads, except of its status, dashboard and metrics.
+
+Status 400 is invalid input, 401 an invalid token, 403 a missing role, 409 no valid placement, and 412 an outdated
+`If-Match`. After 503, a change may have taken effect, and is safe to repeat on any placer with the same headers. With
+`Ridethrough-Retry: true`, removing something absent is no error.

@@ -43,3 +43,17 @@ would wait for 15 minutes. If a later partial then reverses it, the gateway send
 **Coverage needs the sources' values,** which workers do not have. They are one compressed string in the parameters. That takes the
 fast workload's graph from 28 to 142 KB, which each worker receives once per deployment. Quantizing them would be smaller, but would
 disagree with `result.coverage` at the limit.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Placement
+
+All of a pipeline's alarms are one operator and output, `alarms:state`, which reads their outputs. It has the greatest weight of those
+outputs and `allowed` of the first, and a measured demand. Its state has a
+standby in another failure domain, so no placer or gateway holds any. If both copies are lost, every alarm starts again as `unknown`.
+Gateways do not archive or stream this output.
+
+At 100/250 ms and 40,000 sources, one alarm added 2.2 to 3.9 ms of CPU time per window to the workers, and 100 alarms 3.5 to 5.6 ms. The
+placers' share was below the noise (`python -m benchmarks.operators.alarm_costs`, two runs each, AMD EPYC under other load).

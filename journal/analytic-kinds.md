@@ -74,6 +74,6 @@ The same runs showed that the checker demanded 15% of entries that were pure noi
 
 ## CPU time with a standby epoch
 
-Two passes of `analytics_overhead`, in opposite orders, are in [the manual](../docs/analytics.md#operators-and-demands). The aggregates took 1.88 and 1.96 cores at the start of the passes, when the
+Two passes of `analytics_overhead`, in opposite orders, are in [the expansion's entry](analytics-expansion.md#operators-and-demands). The aggregates took 1.88 and 1.96 cores at the start of the passes, when the
 other benchmarks beside them were busiest, and 1.71 and 1.62 at the end. Each pass's first kind has its highest figure, `top_k` 2.37 and `estimate` 2.51: 26 and 28% above the run before it.
 Against the lowest baseline, those are 46 and 55%. In the other pass they took 1.93 and 1.98. Every other run is at most 42% above the lowest baseline, and that one is `oscillation`.

@@ -27,3 +27,39 @@ tree's demand failed on paper: the reference would need 28,000 units in one clus
 importer now records `units_per_core`, and without it an analytic takes the largest declared demand.
 
 The placer cuts a stored document at `,"operators":`, which an attribute of that name would have matched. It now includes the bracket.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Operators and demands
+
+An analytic adds one operator, which reads the inputs of `over`, or `over` itself if it has over 32. The aggregates forward each
+source's means to it. A `difference` reads only A's and B's statistics, and inherits `allowed` from A.
+Above 131,072 / (metrics + 1) sources, or 8,388,608 / (the windows of `span_ms`), the tree is cut into partitions with one operator each, `NAME:1`,
+`NAME:2` and so on, and `NAME` merges them. They inherit `allowed` from `over`, and are placed, shed and given standbys like any
+operator. `plan`, `status` and `deploy` include them. `load_pipeline` and the placers return a pipeline with them, of the kinds
+`analytics:...`; every load replaces those.
+
+Their demand has those of `cpu`, `memory_mib` and `units` that the pipeline's operators use. `units` needs the pipeline's
+`units_per_core`, which `build-pipeline` writes. Without it, each gets the largest `units` of any declared operator.
+
+At 40,000 sources and 100/250 ms, with a standby epoch, on 3 and 8 cores of a 32-core AMD EPYC machine whose other cores were busy:
+
+| Kind | Added CPU time per window on 3 workers, with its standby | Cores of the fast workload's 60 workers |
+|---|---|---|
+| None | | 1.62 to 1.96 |
+| `top_k` | 12 ms | 1.93, 2.37 |
+| `bottom_k` | 12 ms | 1.99, 2.09 |
+| `count_outside` | 12 ms | 1.94, 2.17 |
+| `quantiles` | 10 ms | 1.97, 2.08 |
+| `rate_of_change`, over 1 s | 13 ms | 2.04, 2.10 |
+| `difference` | 2 ms | 1.76, 1.87 |
+| `oscillation`, over 4 s | 30 ms | 2.09, 2.30 |
+| `estimate` | 16 ms; 34 ms with a sixth of the sources silent | 1.98, 2.51 |
+
+The columns are from `python -m benchmarks.operators.analytics_costs` (one run) and `analytics_overhead` (two). The first checked every payload, also with silent
+sources and through the crash of the analytic's domain. That crash cost at most one window of 50, and three for `rate_of_change`; all others were on time.
+In the second, on-time coverage was 100%, except 99.9% for `oscillation` and 97 to 98% for `rate_of_change`, which includes its warm-up.
+
+An `oscillation` takes about 30 ns each second for each source and window of its span, and as much on its standby: 0.1 cores for 40,000 sources and 10 s at 100 ms.

@@ -234,3 +234,68 @@ All are in ms. The replicas' keepalive, takeover, forwarding delay and failure n
 
 The two epochs of a commit are in [standby-data-plane.md](standby-data-plane.md). A held source needs a row flag and an
 entry kind, and both have free values. A mergeable analytic needs a further section of a record, beside the source means.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Data plane
+
+A frame is one call of a Numba kernel over fixed-width rows, for all of a worker's aggregates.
+
+| Unit | From and to | Contents |
+|---|---|---|
+| Row | Owner to leaf | One complete source-window: 56 bytes, and 48 more for each further metric |
+| Record | Worker to worker or subscriber | One group of aggregates in one epoch and window: 104 bytes, and 64 more for each further metric. It lists only the sources that it lacks. |
+| Partial | The same | The output of a classifier, of a user's kind, or of an aggregate downstream of them, with a bitmap of its sources |
+
+**Rows**
+
+- A producer reduces readings as they arrive. It holds a row until its epoch names it as the source's owner, and keeps it
+  until the deadline for replays.
+- An owner holds sealed rows while others of its sources have yet to seal that window, so that each worker gets one frame. The hold ends at
+  the next flush, and after at most 0.3 ms for each of its workers.
+- A leaf accepts a source only from an owner in the worker's latest epoch, or from a producer that has a later epoch. The **first complete
+  copy** counts, at once. An incomplete copy never displaces or delays a complete one, and copies are never combined.
+- An owner also reports the sources that have no row. A missing source delays no result once all of its replicas, at least two for a
+  `redundant` sender, have reported it. An unreported source is `cut_off` if it has an owner, and otherwise `silent`.
+  An owner with over 0.8 workers per millisecond of a window does not report the sources that it sheds, since that would double its frames.
+- Raw readings go only to user-defined leaves, and source means only toward classifiers.
+
+**Tables**
+
+- A worker compiles its share of an epoch into one table for all pipelines of equal window, deadline and metrics' layout.
+- Aggregates on one worker are **fused** into one record, unless an output, another kind or a second consumer observes them.
+- Each (epoch, window) is an independent computation. A record or partial counts only from the incarnation that its epoch names, and
+  replaces the previous one.
+- A group emits when all of its inputs have reported, and when all are final. Any other change waits for a **flush**. Flushes form waves
+  at fixed times from the leaves to the outputs, so late inputs do not multiply frames: two waves in the second half of the slack, and
+  with a slack of 400 ms three more, 50, 150 and 300 ms after the window's end.
+
+**Both epochs of a commit**
+
+- A worker's table holds its operators of the primary and of the standby epoch. An operator with the same worker and only shared inputs in both
+  is computed once, and its record goes to both consumers. Any other has a copy, which only the standby epoch reads.
+- A row goes once to each worker that has one of its leaves, and one frame carries both epochs' records.
+- A subscriber listens to both of an output's workers. It delivers the first complete result, or else the better one at the release time.
+
+**Epoch changes**
+
+- A change is make-before-break. Open windows drain in the two previous epochs, while the new epoch recomputes them from the retained
+  rows: producers replay to the leaves that moved. The subscriber picks one epoch's result for each window.
+- A draining epoch stops waiting for the workers that its successor has removed.
+- While one epoch of a draining pair still reaches half of each output's sources, the new commit skips the started windows that are due
+  within 15 round trips. Recomputing them would load the outputs' clusters, and arrive too late.
+- Classifiers and users' operators drain only as far as the worker's capacity allows.
+- Raw readings that a running worker still has are replayed only while the producer's other frames are acknowledged.
+- Windows that ended over 1 s ago are recomputed at about 300 a second, newest first, and each within half of its remaining time.
+- An epoch that changes only owners or gateways is no such change. It continues the computations of the epoch that placed the
+  operators, so nothing drains, is replayed or is recomputed. A result names the subscriber's latest epoch with that placement.
+
+**Overload**
+
+- A worker drops a frame whose window is due before any merge. Current epochs and early deadlines emit first.
+- Above 2 GiB of rows and states, it drops draining epochs, and then the windows that are furthest from the present.
+
+**Waits** come from `WindowSchedule`. The *slack* is the time from a window's end to its release, less the measured one-way trip for each
+hop. Flushes, the operators' replication and their failure notices take fixed shares of it.

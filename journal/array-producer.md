@@ -101,3 +101,38 @@ their 5 cores, and the VM waited 102 s for its host's CPUs, against 1 and 9 s in
 
 It kept every value for 10 s, so a user-defined leaf that an update added got the open windows too. Values are now kept only for the leaves
 that exist. It also sent a row's moments ahead of raw readings that had to wait; now the row waits with them.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Jumps
+
+A *jump* is an interval far longer than a source's recent ones. The timestamp after it may be wrong, or ahead of a backlog. If a jump
+omits a window's last readings, that window stays open for them or for a watermark. It is incomplete if neither arrives before the next
+window is sealed.
+
+| The source | An interval is a jump if |
+|---|---|
+| is regular | it exceeds the usual one by more than `allowed_lateness_ms` and half an interval |
+| is irregular | it also exceeds the longest recent one by 7 to 14 times that one's excess over the mean |
+| has had fewer than 8 intervals | the source declares a `rate`, is below it, and the first row holds for that rate |
+| has had a jump or an invalid value within one window, or four times this interval if that is shorter | never |
+
+If a source has several owners, a jump anywhere in a window makes this copy incomplete. A copy in which a regular source lacks single
+readings waits until about half of the deadline, so that another owner's whole copy counts first. A watermark overrides all of this.
+
+### Memory and speed
+
+A producer reduces each reading on arrival. Until its window is sealed, it keeps the timestamp, and for a user-defined leaf also the
+value. These may take 3.2 GB. Above 134 MB, it forgets the timestamps that are 10 s and `allowed_lateness_ms` behind their source's
+newest, except for user-defined leaves. A further reading of such a time is `late`, and makes its window incomplete.
+
+Calls of 10,000 or more readings in order of time, with int64 indices, are fastest. A column of names that repeats an earlier call's
+costs little more. `python -m benchmarks.ingestion.producer` times these and other inputs.
+
+An installation's first producer compiles its kernels for about 10 s, in three child processes. Without a writable cache directory
+(`NUMBA_CACHE_DIR`, the package, the user's cache or the temporary directory), each process compiles them itself.
+
+Adding or removing an entry of `metrics` or `angle_metrics` makes the producer's open windows incomplete. A user-defined leaf that an
+update adds gets a source from the first window that has no earlier reading.

@@ -177,3 +177,58 @@ the resolution tells them apart: it is the same for all sources exactly when the
 | At most 1.05 steps | 1.3 to 12.3 | 96 to 99% | 85% |
 
 The last column is a real loss. Six deviations of such a total are about 1.3 quantization steps, and its ordinary noise reaches one step in 1% of the windows.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### `anomaly`
+
+Reports in `result.anomalies` the `input`, `metric`, `score` and `direction` of each input whose mean deviates from its
+baseline. An anomaly leaf scores its own sources as one input.
+
+| Parameter | Default | Meaning |
+|---|---|---|
+| `threshold` | 4 | Standard deviations above which an input is reported |
+| `warmup_windows` | 10 | Windows that a source needs before it is scored. If you set it, `result.warming_up` ends then too. |
+
+`result.warming_up` is true while over 2% of an input's covered sources are unscored; the others are still scored, unless they are a minority. By default it
+stays true until every input's baseline is *mature*, which means that it finds 95% of six-sigma steps. Before that it reports anomalies, but finds 87 to 95% of those steps.
+
+| An input is mature after | If it has |
+|---|---|
+| 10 windows | only constant sources |
+| 25 | three or more independent sources |
+| 28 to about 57 | fewer, or correlated ones |
+
+- The baseline holds each source's trend, variances and covariances with its input. A window is
+  compared only with the sources that it covers, so lost coverage is not an anomaly.
+- The score is the largest of three: the last change (steps), the recent changes (ramps), and the distance from the trend
+  line (small steps in noise). One quantization step of a source is not an anomaly, nor is one that correlated sources at one level take together.
+  In such an input, that hides about a third of the six-sigma steps. In a correlated input's first 250 windows, a ramp must be up to 60% larger.
+- The default threshold is the highest round value that finds 95% of six-sigma steps in their first window. Noise exceeds
+  it about once in 10,000 windows per input, more often on a young baseline.
+- A deviating window is not learned. After 30 in a row, the input warms up again at its new level;
+  so does a source that was absent for 30 windows. A baseline that is not mature does so after 4, unless the score exceeds three times `threshold`.
+- If `deadline_ms` exceeds `window_ms`, a window is scored on the state and on the earlier windows that are still open.
+  After an update or a crash of the classifier's process, those count as a gap.
+- The baseline is state, 57 bytes per source and metric. It survives failovers, and updates that add or
+  reorder sources and metrics.
+- `result.metrics` is empty if the inputs overlap partly, since their sum would count readings twice. A result of
+  overlapping inputs waits for all of them or for the deadline, at any `min_coverage`.
+
+### Classifiers
+
+With default parameters, an `anomaly` operator alerts on at least 95% of the steps that move an input's total by six
+standard deviations. A change in coverage raises no alert. It sets `warming_up` until its baseline meets that rate, which takes 25 to 57 windows.
+A classifier that moves keeps its baseline, or else warms up again (`classifier_moves`). Steps of about one quantization step in correlated sources at one level are a
+known issue.
+
+The load generator adds standard normal noise to each source, and a 3-window step to each classifier input every 40
+windows. The checker reports:
+
+- a detection rate that a 95% detector would fall to with a probability below 0.0001;
+- more alerts without a step than noise explains, by the same test: 0.1% of the scores, or 0.31% just after the warm-up;
+- any alert on an input whose covered sources deviate by less than one standard deviation.
+
+A step counts only if at least 90% of its input's sources are covered and have that metric.

@@ -114,3 +114,40 @@ Their causes were not isolated, and the earlier detector was not run on the same
 - **R3** is unchanged: its three expected failures remain.
 - **140 ms until half of 1,200 workers have the epoch.** With round trips of 20 ms, a silent failure needs up to 125 ms to be accused, 50 to
   be confirmed, and 50 for the votes, the commit and the distribution.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Failure detection
+
+1. A worker sends a heartbeat to one relay every 125 ms: 250 ms if no deadline exceeds 250 ms, and 500 ms without operators.
+   Each relay reports its cluster to every placer every 50 ms. It names no worker while no placer with a majority acknowledges it,
+   which exposes one-way cuts. With over 64 relays, they report only changes, and otherwise every 2 s. Two relays in other domains
+   then receive the heartbeats of each cluster's relays, and report one that is 45 ms late, or up to two intervals after recent delays.
+   That accusation only makes the placers probe: the cluster, and its whole domain once an eighth of that is silent.
+2. Once no report names a worker, each placer probes it. With over 64 relays it probes six workers of a silent cluster, or three in a
+   large fleet, and the others only if one answers. A closed connection counts at once, and otherwise a timeout applies.
+3. A worker has failed when a majority of placers say so. Simultaneous failures become one epoch, which waits up to 0.3 s for
+   silent clusters of the same domains. If over half the fleet looks dead, the placers wait 3 s first.
+4. A worker joins once it answers promptly and a **path probe** from another worker has carried one second of its earlier
+   traffic to it. The prober is a member, unless two probes have failed, coverage is lacking and most running workers are outside
+   the epoch. A returning worker's readmission backoff is 0.5 s, doubling with each recent failure up to 30 s.
+
+Placers that hear no worker may themselves be cut off, so workers and clients ignore an epoch without workers. When one
+worker returns, the placers wait up to 3.75 s for the others, and restore the previous placement. The operators keep their
+states.
+
+### Timeouts
+
+| Timeout of | Value |
+|---|---|
+| The network | Twice the longest round trip, between `min_probe_timeout_s` (50 ms) and the ceiling |
+| Any worker, at least | That, and 8 times the fleet's median delay. The ceiling for 0.6 s after an epoch, and twice the ceiling for a worker that keeps answering late. |
+| One worker or cluster | Also twice the second-longest stall in the fleet within 10 s or two windows, and twice a periodic stall of its own when that is due, up to 2 s. Also twice its own recent stalls, up to twice the ceiling, but only while a repair would still meet the deadline. If no repair can, as at 250 ms, twice the ceiling. |
+| A worker that is *busy*, or late while most are | 2 s. A busy worker uses half a core, or the workers on its host use half of the cores. |
+| A domain whose workers are all silent | Its clusters' timeout divided by their number, and at least the network's |
+| A worker that receives over 1 MiB of definitions | 1 s per 4 MB, at most 5 s |
+
+The *ceiling* is `max_probe_timeout_s` (350 ms). Only the fleet's median delay raises it, to at most 2 s. A placer's own stalls do
+not count, except for up to 0.5 s of each towards its waits after a start or a mass failure.

@@ -212,3 +212,36 @@ compared on the same VMs.
 The first series, on four-core VMs, reported LCS 0 and no epoch for every cut. Those rows are doubtful: their record lists no placer CPU
 time, so the placers may not have been running, and it has a further run with 4.64 LCS, for two domains cut without placers, that was
 not reported. The same rebalance stalls nothing on one machine. The two versions were not compared on equal VMs.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Acknowledgements and alternate routes
+
+A link is ordered, so one acknowledgement confirms all earlier frames on it. A sender requests one about five times a second at most.
+With windows under 200 ms it requests one a second, and each frame checks that TCP has delivered the previous ones.
+
+After the link's median round trip plus 25 ms, the sender repeats the frames through two **forwarders**. That hides lost packets and
+cut links, also one-way ones, without a placer or an epoch. `status` (`Detoured`) and the alert `LinksDetoured` name the ends of a link
+that stays rerouted.
+
+| What the sender observes | What it does |
+|---|---|
+| TCP has not delivered the frames | Copies them at once, and keeps the route that answers until the direct link answers |
+| The receiver's host has them, but the receiver does not answer; or the link closes | Sends an empty probe through two forwarders every 0.3 s, and copies only after an answer |
+| The link is moving bytes, and most of its other links wait too | Waits, because its uplink is full. A client reports no such link as late. A cut is then rerouted after 2 s. |
+| The link is later than its frames' deadline | Holds further frames, and drops them at their deadline |
+
+- Each worker has four forwarders, in clusters that share the fewest domains with it and each other. It and its clients connect
+  to all four in advance, and other workers to two. A sender that reaches none of the five cannot deliver.
+- Forwarded frames and their acknowledgements are signed. A forwarder can read, withhold or repeat them, but not alter them.
+- Copies, probes and reports share one budget of two envelopes per second and peer. A copy that is answered first is refunded,
+  and a needless one costs five times as much. So a cut is served at its full rate, while an overload gets few copies.
+- On Linux 6.15 or later, a link whose writes stay under 14 kB lowers TCP's minimum retransmission timeout from 200 ms to 20. On an
+  earlier kernel, a lost packet costs more of a 250 ms deadline. Other systems do not report TCP's progress, so a slow receiver looks cut.
+- Between hosts, rows and raw readings above 32 KiB are compressed by byte column.
+
+A region that is cut off entirely keeps its own result only if its operators run inside it, through `allowed`, and its aggregate
+is an output. Its clusters must then hold its demand, also after a failure. On
+the reference workload that raises the expected loss by 14 to 28% (`python -m benchmarks.placement.restricted_regions`, five seeds).

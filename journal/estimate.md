@@ -1,7 +1,7 @@
 # The estimate of a total
 
 A 15% outage looked like a 15% fall in load. The aim: a third of the error of `total / coverage`, and a 95% interval that holds in 90 to 99%
-of the windows. `python -m benchmarks.operators.estimate` has SimBench's curves; docs/analytics.md has the results. Errors here are shares of
+of the windows. `python -m benchmarks.operators.estimate` has SimBench's curves; [Accuracy](#accuracy) has the results. Errors here are shares of
 that of `total / coverage` with each `value` at the source's yearly mean. With equal values that rival is 1 to 5 times worse.
 
 ## The total
@@ -58,3 +58,34 @@ once. The docs have those numbers. So the grids were seen once before the last c
 
 At 40,000 sources, evaluating and committing take 0.2 ms at full coverage, 8 ms with a sixth missing, and 16 ms with a random half. The moments
 come from a sample of 4,096 sources. The operator needs no lookahead: it predicts from the committed snapshots, which are a window or two older.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Accuracy
+
+`python -m benchmarks.operators.estimate` uses [SimBench](https://pypi.org/project/simbench/)'s curves (ODbL) with 1% of noise. After 200
+windows, 15 to 20% of the sources, consecutive in the list, fail for 60 windows. Each cell is from 50 outages. It has the mean
+error as a share of that of `total / coverage`, with each source's `value` at its yearly mean, and how often the interval held the truth.
+
+| Grid | Sources | 15 minutes of the curves per window | 1 minute | 6 s |
+|---|---|---|---|---|
+| Extra-high voltage | 390 | 0.13, 98.1% | 0.06, 97.4% | 0.03, 95.6% |
+| High voltage, with generation | 140 | 0.04, 99.4% | 0.07, 97.1% | 0.02, 97.3% |
+| Medium voltage | 2,930 | 0.11, 95.2% | 0.11, 93.7% | 0.02, 94.8% |
+| Medium voltage, with generation | 2,970 | 0.04, 96.8% | 0.04, 93.4% | 0.00, 95.2% |
+| Low voltage | 28,847 | 0.19, 99.3% | 0.24, 97.0% | 0.02, 97.1% |
+| Regional mixes of the curves | 200 | 0.15, 96.1% | 0.13, 97.2% | 0.02, 96.3% |
+| The same | 40 | 0.40, 95.5% | 0.27, 90.6% | 0.08, 91.1% |
+| The same | 12 | 0.61, 95.3% | 0.38, 88.3% | 0.11, 93.1% |
+| The same, with single chargers and heat pumps | 500 | 0.69, 94.8% | 0.30, 94.3% | 0.01, 95.8% |
+| A different curve for each source | 43 | 0.63, 95.9% | 0.35, 91.9% | 0.08, 91.9% |
+
+On the medium-voltage grid with generation, other outages give these intervals:
+
+| Outage | Holds the truth |
+|---|---|
+| Scattered or intermittent sources | 94 to 99.9% |
+| All sources of one kind, so that no covered source is like them (`--pattern by-curve`) | **61 to 80%** |
+| 40 to 60% of the sources | **68** to 97% |

@@ -91,3 +91,25 @@ of it was late or had timed out. The repair still waited for the doubled timeout
 The last row follows from the second series in detours.md, where one region left first and the rest stayed for 4 s and six epochs. The first
 change may make such a partial start more likely. Workers that a plain timeout removed still do not count towards their domain, so a domain
 can still leave in pieces: one of three namespace runs lost 1.47 coverage-seconds that way.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Evacuation
+
+Every link has a suspicion score: the time for which it has recently been late, less a third of all time. At 1 s it is *slow*.
+A probe reply is late after 80 ms and 8 times the fleet's median, or after half of that in a cluster under suspicion. A data link is late after
+250 ms by every route. A worker is slow if it is so for a majority of placers, if two of its data links are, or if one is late and two path
+probes fail. A placer's dashboard is no witness.
+
+The leader evicts the smallest worker, cluster or domain that explains the lateness, in one epoch whose cause is `evacuation`. One
+timeout in a mostly late group removes all of it at once. `status` says why an eviction is withheld:
+
+- The group is busy, or became late upon receiving the operators of an evicted group in the last minute. Its load would overload the next group too.
+  The CPU time of operators' child processes does not count towards busy.
+- It would take over four groups or half the fleet, or a quarter of the rest is late too. A slightly slow group stays if half as many other workers are late.
+- It would shed more value than it saves.
+
+The group returns together, by rule 4, after at least 5 s. That grows eightfold with each recent eviction, up to 8 minutes. A slightly
+slow worker returns at once if operators are shed.

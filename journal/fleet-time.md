@@ -41,3 +41,14 @@ The first attempt remembered each source's last reading at every step. It missed
 still failed. Always waiting one further window broke the immediate recovery of a producer without early readings.
 
 An evacuation that began while fleet time was an hour ahead lasted for that hour. It now ends by the distance from its start, in either direction.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Fleet time
+
+Windows and deadlines follow the median of the workers' wall clocks, which every process learns from the placers. A process
+whose clock is over 20 ms outside the measured bounds extrapolates with its monotonic clock, also without placers. So a
+wrong clock is only reported. A worker that is unreachable, or was removed in the last 60 s, counts as an unknown clock, so an
+outage does not move the median.

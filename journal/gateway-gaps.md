@@ -57,3 +57,57 @@ a retried first reading to reach the new process. With those, removing either sa
 
 "No recent result" cannot tell a cut-off gateway from an idle one, and "no placer" would fail a gateway that still delivers.
 The gateway pings two relays a second, and the majority of the last nine decides.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### IEEE C37.118.2
+
+The gateway reads every data format of the 2005 and 2011 editions. The protocol has no authentication or encryption, so keep it
+on a protected network. An entry pins a device to this gateway; a connector lets the placers choose.
+
+A phasor or analog value is selected by its `name`, by its `position` from 1, or by both, which must then agree. `stations` replaces the
+selection or the `scale` for single stations, and has the keys of `sources`.
+
+With `auto`, the gateway requests CFG-2, and after 2 s without an answer CFG-3 too. It then keeps the type that answered. CFG-3 has names of up to
+255 bytes, may span frames up to 8 MiB, and declares scales and offsets, which are applied to integers and floats alike. With CFG-2, an analog
+value is unscaled. So set `configuration` for a device that sends both and has analog channels.
+
+The quantities are `frequency` (Hz), `rocof` (Hz/s), a phasor's `magnitude` (V or A) and `angle` (radians, only for
+`angle_metrics`), and `analog`. A station or channel that cannot be mapped is logged and
+omitted. So is a station whose key in `sources` could be either a name or an IDCODE: write `"id:12"` or `"name:12"`. Stations of several
+devices that supply one source and metric are copies if they have one IDCODE. Otherwise the earliest `[[pmus]]` entry, or else the first connector
+by name, that has connected supplies it, and a later one only if its `sources` maps that station by IDCODE. A window in which a source moves to
+another station is not covered. Refused readings are counted:
+
+| Outcome | Cause |
+|---|---|
+| `invalid` | STAT reports an error or test mode, or the value is absent |
+| `time_quality` | The time error exceeds `max_time_error_s`; the data is sorted by arrival; or synchronization is lost, for an angle or without the station's own error estimate. A concentrator's own clock quality is ignored |
+| `duplicate` | Another stream delivered this instant, under any `TIME_BASE` |
+
+- A stream advances its own watermark. A window is not covered if a reconnection cost it a frame, or if consecutive frames
+  for over a tenth of it are missing or refused.
+- Streams that carry one station fill each other's missing frames, if their delays differ by under `allowed_lateness_ms`.
+  The fastest one ends the windows. When it disconnects or is about 1 s behind, a slower one takes over, and the open windows are not covered.
+- `/healthz` answers 503 while a channel that the pipeline needs is refused, or every channel of a device, or the streams are unusable.
+- A silent device is asked again each second. One that streams but does not send its configuration is stopped first.
+- After invalid bytes, as at the start of a serial line, reading resumes at the next valid frame. After an error, the gateway reconnects within 2 s.
+- When the frame size or STAT bit 10 changes, and while that bit is set, frames wait for a fresh configuration. So do a
+  connection's first frames, for at most half a second.
+- A gateway that loses a device to another client twice in a row stands by until a window is due without its sources. A
+  takeover costs about three windows. If only some are missing, it tries after a minute, and then at doubling intervals up to an hour.
+
+### Unusable inputs
+
+An input is *unusable* once it has dropped or refused most of its data in two intervals of 2 s in a row. `shed` readings do not count.
+The log, `status`, the metric `input_unusable` and the alert `InputUnusable` then report it with the most frequent cause. The log and `status`
+add a sample, such as a message's first 100 bytes, an unknown name or a STAT word. `/healthz` adds it only for a reader's token.
+
+| Input | `/healthz` |
+|---|---|
+| A Kafka topic | 503 |
+| All of a pipeline's C37.118.2 streams together, or most of its devices if none of their stations is mapped | 503 |
+| A single device | 200, with `warnings` |
+| A pipeline's HTTP requests | 200, with `warnings`: the sender has the refusals, and a load balancer would remove every gateway for one faulty sender |

@@ -88,3 +88,37 @@ is a short wait for a core. The third also ran with less such waiting, so the ta
 One full benchmark run, during which the load average rose to 242, lost 6.9 (`http-json-small`), 16 (`kafka-json`) and 14
 (`c37118-concentrators`) of 20 coverage-seconds, with no wrong result. Kafka backlogs have since been submitted in 2 MiB
 batches, whose gain was not measured. The benchmark now reports the time for which the gateway waits for a core.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Readings
+
+`metric` is optional if the pipeline has one metric, or one named `value`. The body may instead be a JSON array, which is read with the default
+mapping. With
+`Content-Type: application/vnd.apache.arrow.stream`, the body is an Arrow IPC stream with these columns. Names are strings, possibly
+dictionary-encoded; `timestamp_ns` is an integer or a timestamp with a time zone; `value` is a float, integer or decimal.
+Other fields and columns are ignored. A connector of `kind: http` gives a pipeline's JSON requests another shape, with the
+`mapping` that Kafka inputs have. Arrow costs least if a sender repeats its column or dictionary of names.
+
+- Status 200 can include refused readings. `refused` has the first 10,000 `[start, stop)` ranges of their
+  positions, and `hint` may name a cause. Null, NaN and Infinity, bare or quoted, are `non_finite`.
+- A source has one input at a time: HTTP, redundant HTTP, a Kafka topic, C37.118.2 or a Python producer. Readings from another
+  are `not_owner`. They claim the source, which moves once its owner has no reading in an open window.
+- In a large body, a line that is `late` or `shed` may be checked only for truncation, and the names of an Arrow body that is all `late` not at all.
+- Retry in any grouping, at any member. A reading with an accepted source, metric and timestamp is `repeated`, or `late` once its
+  window is sealed, so `late` in a regrouped retry does not say whether the first attempt counted.
+- A body with the same bytes gets its first report with `"duplicate": true`, unless refused readings of it have become valid. The
+  gateway that answered it keeps about 90,000 reports for each pipeline. Other members recognize it until its windows are due.
+- Batch readings: a request costs as much as several hundred. From Python 3.14, JSON costs about five times more, because
+  `yyjson` has no wheel.
+
+| Response | The request's readings |
+|---|---|
+| 200 | Those not in `refused` are in every result that covers their source and window. With `?redundant=true`, that holds if every replica accepted them. |
+| 4xx, 503 | None was applied. After 503, retry, preferably at another gateway. |
+| 504, a timeout, or a closed connection | Any may have been applied, or may still be. Each counts at most once. Retry them. |
+
+A client's requests in progress may hold four times `max_request_bytes`. A JSON line may have 64 KiB, and an Arrow stream
+1,000 messages, uncompressed.

@@ -127,3 +127,41 @@ ignores the loss of one owner together with the placers, and the solver's expect
 
 Simulator seeds 200227 and 201053 at 5588667 cut all gateways off from the only placer and two of three clusters. Coverage ended after a lease, although the members
 still reached a worker. Their confirmations of each other could renew the lease too, but only the relays stop them when a new gateway has joined on the other side.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Gateways
+
+A gateway whose file has `cluster` or `peer_listen`, and a token with the `gateway` role, is a *member*. `configure` and
+`up --gateway` write such files. Any member accepts any HTTP reading, so they can stand behind one load balancer.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `name` | its HTTP address | In `status`, `history` and logs. A second running gateway with the same name is refused. |
+| `cluster` | none | Whose failures it shares. It must be in the inventory. Without it, the gateway is outside every domain. |
+| `capacity` | 5,000,000 | Readings/s. Only the ratios matter: they divide the sources. |
+| `peer_listen` | a free port of the host of `listen` | `HOST:PORT` for other gateways |
+| `advertised_host` | the host of `peer_listen` | At which other gateways reach it. Its certificate must name it. |
+
+The placers divide each pipeline's sources into *shards* by their declared rates. A shard has a first owner, which counts
+its readings, and a second owner, which keeps a copy. The second shares as few failure domains with the first as the
+members allow. Each gateway's shards have up to six different second owners, so its failure spreads its load.
+
+| Event | Effect |
+|---|---|
+| A gateway's process ends | It is `down` at once. Second owners become first owners, and get new second owners. |
+| It is silent | The same, once a majority of the placers have not heard it for 0.3 s, or for up to 1 s if it has recently stalled. With HTTP readings and a deadline under 750 ms, 40% of that deadline, but at least 0.1 s, replaces the 0.3 s while its shards' other owners respond. If its cluster's workers have failed too, 0.1 s suffice, and it leaves in their repair's epoch. |
+| Both owners of a shard fail | Another gateway takes it. Windows count again after 1 s + `max_lead_ms`. |
+| The only gateway restarts | At the same address, it covers the windows that begin after it has joined. |
+| A gateway joins or returns | It becomes second owner, and after a window, a deadline and `max_lead_ms` first owner. Repeated failures delay its return, by up to 30 s. |
+| SIGTERM or SIGINT | It keeps serving until its shards have moved, for at most 10 s. |
+| SIGHUP, or `systemctl reload` | It reloads its credentials and sinks, and keeps its shards. |
+| `drain` of its cluster or domain | It is `draining`, and `drain` waits up to 30 s for its shards to move. `--dry-run` counts the sources that move, and those that have no other gateway. |
+| Two gateways cannot reach each other | After about 1 s, the one with more such peers gives up its shards, and answers 503 to the requests that it cannot forward. It gets them back 30 s after the partition. |
+| It stays down for an hour | It is forgotten, and the sources are divided anew. |
+
+While no owner fails, gateways need no placer. A first owner acknowledges readings only within 1 s of an answer from a
+majority of the placers, or of the three relays that it watches outside its own failure domains. A gateway that is not admitted logs why, and its
+`/healthz` answers 503 with the reason.

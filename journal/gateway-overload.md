@@ -179,3 +179,19 @@ A steady overload is unchanged, so the targets are missed as before: with four c
 In a ramp of 4 million readings/s every 5 s, on eight cores of an idle VM, the gateway carried 8, 12 and 8 million whole in three runs. Two steps higher it covered 2.1, 3.4 and
 2.6 million. In traces of such steps, the first measured throughput was 0.44 to 0.56 of the load, and the correction for the backlog then shed two thirds of the remaining
 clients' sources for about 2 s, to save a seventh of their cost. Draining only by whole clients was not tried.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Overload
+
+A gateway skips the readings of windows that are already due. Its *backlog* is the lag that has arisen while it was busy; a lag that
+its senders already had, up to 55% of the deadline, does not count. When the backlog exceeds 20% of the deadline and does not drain by itself, the gateway
+sheds whole sources on every input, starting with the least value per reading, and holds the backlog there. No window with a `shed` reading is covered.
+
+- Receiving a shed reading still costs over half as much as using it, and more in small messages. So the gateway may stop reading whole partitions, devices or
+  HTTP clients. Such a client gets 503 with `Retry-After`. It should then drop its readings that are due, or sending them delays the recovery.
+- A lone client gets no coverage once receiving its requests takes the whole core, at about 1.5 times the saturation rate.
+- Shedding starts within two deadlines of an overload, but not before 0.6 s unless the gateway is saturated. It ends one or two after it, or once the shed clients have sent their queues.
+- Among several members, each sheds only the sources of which it is the primary, and no whole client. That saves little, so add members instead.

@@ -29,3 +29,23 @@ The loss of 12.4 began four seconds after a pause, when the repair had been comm
 The sources were `silent`, in multiples of one sender's share, and the placers lost their leader in the same second.
 That suggests CPU starvation of the surviving gateway or of the senders, but it is not proved, and no fix for it separates
 the second run from the third. The benchmark now prints, for each lossy window, how long those processes waited for a core.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Redundancy
+
+Run gateways in different power domains, and keep each under about 60% of a core. Members also accept every reading twice without
+`?redundant=true`. For the first seconds after one returns, the other then needs about a quarter more CPU time.
+
+| Input | Each reading goes to | The loss of a gateway |
+|---|---|---|
+| HTTP | Any member | Delays answers until the next epoch |
+| HTTP with `?redundant=true` | Each of two or more gateways, through independent queues | Needs no epoch and no placer |
+| Kafka, C37.118.2 | Each owner of the connector's shard, and each gateway whose file has the topic or a stream of the station | Needs no epoch and no placer |
+
+In the last two rows, each gateway is a *replica* of its sources, and never forwards them. The first complete copy of a source's
+window counts, and copies are never united. A copy of HTTP readings that is below its `rate`, or skips a regular reading, waits for a better one until
+about half of the deadline. `?redundant=true`, on both `/readings` and `/watermark`, asserts that this gateway gets
+**every** reading of the request's sources. Never use it behind a load balancer: a window would be covered with a part of its readings.

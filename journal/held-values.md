@@ -31,3 +31,25 @@ value, whereas an ordinary source would merely be late. A watermark still seals 
 fences, shedding and clock steps all move those. The price is that a new owner holds nothing until the next reading.
 
 `rate` still judges a window that has readings. Waiving it would have made a lagging fast source's truncated window count as whole.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Held values
+
+A source with `hold_ms` needs no watermark. In a window without a reading of a metric, its last reading stands in. The source is then covered, whatever
+its `rate`, and is named in `result.held`. The value counts in `total`, in analytics and for a classifier, but not in `count`, `sum` or the other statistics.
+
+| A reading is held if | So the hold ends, until the next reading, with |
+|---|---|
+| it is at most `hold_ms` old at the window's end | |
+| it is the last one, even if it was `late` | a later reading whose value was refused, such as NaN. Send that to invalidate a value. |
+| its owner has observed the source since, without a gap | `declare_gap()`, shedding, a step of fleet time, a change of `metrics` or `window_ms`, or a new owner |
+
+- Without a watermark, the owner's clock seals a window at about half of `deadline_ms`, or after `allowed_lateness_ms` if that is longer. A reading that arrives
+  later is `late`, so that window has the previous value. A sender that is down looks like a constant source, until `hold_ms` has passed.
+- A window with readings follows the usual rules, so declare no `rate` that the source does not keep. A source's first window is incomplete.
+- Over Kafka, the clock seals a window only once every partition of the topic has been read up to then. While a broker is down, nothing is held.
+- Nothing is held for a C37.118 device, or for a leaf of a user-defined kind, which finds such a source `incomplete`.
+- A gateway decodes every expired reading of a pipeline that has `hold_ms`, so it clears a backlog more slowly.

@@ -156,3 +156,77 @@ The promise check ran on a shared machine, with overlapping faults, so it could 
 
 After the fixes, a fourth promise check at 100/250 ms on 4963cf2 had no wrong result in 55,486, of which 12,519 were a standby epoch's, with 29 faults. In 13 of
 the 374 windows that it judged, a result lacked some sealed sources; those were not traced. On 27d472f, 1,111 overlapping schedules and 1,141 with `--dismissals` all passed.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Ingestion
+
+```sh
+ridethrough scenario pipeline.json inventory.json scenario.yaml --ingest http --gateway cluster-000 --gateway cluster-030
+```
+
+The load generators run outside every failure domain, unless `--producer-cluster` says otherwise. Losses are measured against
+what their schedule offered, also while no gateway answers.
+
+| `--ingest` | Each load generator | A result that covers a source must have |
+|---|---|---|
+| `producer` (default) | Is a Python producer with a constant `id`. With `--producer-copies` it is `redundant` | Every reading that one producer accepted |
+| `http` | Posts each 100 ms of readings to the next healthy gateway, as Arrow, or as JSON lines without that extra. A window of one such request has its watermark in it. After an error it tries another gateway, until the window's deadline. It also does after a fifth of the deadline and twice the usual response time, which doubles with each open attempt | Every acknowledged reading. Of an unanswered request, each reading may count once or not at all |
+| `redundant-http` | Posts everything to every gateway with `?redundant=true`, as JSON lines that are reordered, regrouped and repeated | Every reading |
+| `c37118` | Runs phasor data concentrators. Each is a placed connector with two replicas | Every frame of the window |
+| `kafka` | Applies a connector for the existing topic `--kafka HOST:PORT/TOPIC`, and sends each source to one partition, with a watermark for each window. Needs the extra `kafka` | Every reading |
+
+For `c37118`, each source's rate is rounded to one of 12 frame rates per decade, and there are no bursts and no incomplete windows.
+With gateways, `scenario` starts its timeline once coverage has stopped rising.
+
+Readings of unanswered requests are *unconfirmed*. The checker searches for a subset of them that, with every acknowledged reading,
+gives exactly the result's statistics. It cannot do so if a result has only some of a metric's unconfirmed readings, and they number
+over 36 or over 4,096 subsets have its `count` and `sum`. It then checks each statistic alone:
+
+| Statistic | Check |
+|---|---|
+| `min`, `max` | That of the acknowledged readings, or an unconfirmed value beyond it |
+| `mean` | `sum / count`; unchecked for angles |
+| `count`, `sum`, `stddev`, `total` | Within the range that the unconfirmed readings allow; the last two are unchecked for angles |
+
+Such a result passes if an unconfirmed reading has replaced an acknowledged one within those ranges.
+
+### Promise 1. Epochs survive
+
+**Check.** Every mention of an epoch number has one digest, and the numbers on each placer and feed never decrease. An
+acknowledged epoch contains its document, and only a restore passes over it.
+
+**Scenarios.** `paused_leader`, `partitioned_leader`, `all_placers_crash`, `placer_disks`, `majority_old_disks`,
+`majority_empty_disks`, `majority_rolled_back`, `old_disks_without_workers`, `impaired_disks`, `changes_during_failure`,
+`test_commit_steps.py`, and `tests/simulation/test_lost_disks.py`
+
+### Promise 2. No reading is counted twice
+
+**Check.** `count`, `sum`, `min` and `max` equal those of the accepted readings. The result came from the cluster that its
+own epoch names, and all placers agree on that epoch.
+
+**Scenarios.** `partitioned_leader`, `replaced_cluster_resumes`, `redundant_producers`, `heartbeats_cut`
+
+### Promise 3. Coverage is exact
+
+**Check.** Each covered source has a complete copy in the producers' history. `mean`, `stddev`, `total` and
+`coverage` are recomputed for the covered set, and agree to 1e-9 (angles: 1e-6). With many unanswered requests, they are only bounded.
+
+**Scenarios.** `producer_restart`, `producer_and_domain`, `changes_during_failure`, `clock_jumps`, `no_faults`
+
+### Promise 4. Capacity is never exceeded
+
+**Check.** Every epoch's loads and capacities are recomputed from the documents.
+
+**Scenarios.** `two_domains`, `full_size_solve`, `saturated_cpus`
+
+### Promise 5. Repair within 10 s
+
+**Check.** The limit is applied from the detection, and from the injection of a crash, pause or complete partition, until a client
+sees a commit of which neither epoch uses a failed worker. Periods with a majority add up. While a clock is shifted or no possible leader can reach the recording subscriber, the
+epoch's own times are used. Every covered source has a path to the output through running workers of the result's epoch.
+
+**Scenarios.** `root_domain`, `domain_during_rebalance`, `inbound_partition`, `two_domains`, `no_majority`, `crash_without_placers`,
+`partition_without_majority`, `one_machine`, `all_relays`, `slow_worker`, `data_links_cut`, `unobserved_majority`

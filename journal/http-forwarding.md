@@ -86,3 +86,58 @@ gateways still decode every request. The guess that sorting the repeated reading
 
 - Only a primary sheds, and no whole client, so several members bear an overload worse than one gateway.
 - If only placers that do not lead hear the gateways, their reports of a partition take no effect.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Load balancers
+
+Put the members behind any load balancer, with `/healthz` as its health check. A member forwards each
+reading to the *primary* of its source's shard, which decides its outcome. The sender is answered once the shard's *backup*
+has logged the accepted readings. When the primary fails, the backup replays its log, so no window is lost.
+
+- While an owner is unreachable, its requests wait until an epoch replaces it. After the pipeline's deadline, but between 1 and
+  10 s, they get 504. Without placers, that lasts until the owner returns, and holds for every shard: the placers may have
+  given them to that owner, beyond a partition.
+- A primary sends a window once most placers, or all other members, have confirmed that it still has the shard. Without placers, it accepts
+  readings only while those members confirm that. If you replace *all* members during a partition, stop the former ones first.
+- Two members that cannot reach each other forward through a worker after about 0.2 s. If that fails too, one gives up its shards.
+- A gateway that is cut off answers 503. A paused one cannot answer, so give requests a timeout of under half the deadline.
+- Send a source's next request after the answer to the previous one. Otherwise a later request can overtake a delayed one by
+  more than `allowed_lateness_ms`, and make it `late`.
+- A replay delays requests by about 0.1 s for each million readings in windows that are not due, also when a shard moves.
+- A request gets 503 while over 8 million readings wait at its gateway for their owners.
+- A request costs a frame to each primary, and one from there to each backup. Requests with neighbouring sources of the
+  pipeline's source list need the fewest.
+
+With a deadline of a few round trips, keep connections open, also after a timeout: a new one needs several for its handshakes and its TCP window.
+
+A failover takes 0.1 s after a crash, and about 0.1 s more than the failure timeout after a pause or a partition.
+A shorter deadline loses those windows, unless senders use `?redundant=true`. A failover also does not cover:
+
+| Windows | When |
+|---|---|
+| Those that had readings when the backup replaced a failed owner, or was the first peer of the primary | The primary fails before it has delivered them |
+| Those with readings that the backup has dropped | It holds over 16 million readings of a pipeline's open windows |
+| Those of a source up to a `future` reading, or up to `max_lead_ms` after it was last `shed` | Always |
+| All until 1 s + `max_lead_ms` after the epoch. Their readings are `late`. | Both owners fail, or an undeployed pipeline is deployed again; that epoch is then the undeployment |
+
+Gateways that are no members, such as those with a file of an earlier version, can share a load balancer too. The first to receive a
+source owns it, and the others forward its readings through a worker. An owner has no backup. When it is unreachable for 0.7 s, the others
+claim its sources, and no window is covered until 1 s + `max_lead_ms` after that; without placers, the readings are `not_owner`.
+Members and other gateways do not forward to each other, so never put both kinds behind one load balancer.
+
+### Restarts
+
+A member's restart costs no window if its shards have backups. The rest of this section concerns a member without one, a gateway
+that is no member, and redundant requests.
+
+Accepted readings are held in memory. So a window counts only if it began after the gateway's start and the pipeline's
+deployment, the gateway saw a watermark, or a reading of each metric, at or before its start, and no predecessor accepted an early
+reading for it. A member refuses the readings of the windows that began before it joined as `late`. A Kafka input instead
+rebuilds the open windows.
+
+The record of early readings is a file in `$STATE_DIRECTORY`, or else the temporary directory; before moving a gateway's address
+to another host, wait `max_lead_ms`. While the file cannot be created, a request with an early reading gets 503, or 504 if other
+gateways have applied a part. If it cannot be read, the windows within `max_lead_ms` of the start do not count.

@@ -120,3 +120,48 @@ After a power domain, a move price of 0.1, 0.3 and 1 restored 82.4, 81.5 and 75.
 - **Only lowering a cluster's limits when its machines do not pack** gave 88.8% on `reference-resources`, and more attempts did not help. Repacking within each cluster first gives 92.0%.
 - **A repair that dropped the standby.** Restoring protection after one cluster then started 1,200 copies. Keeping only those that still fit was hardly better when a root's
   cluster failed: one evicted upper operator takes every copy upstream with it. Upper copies now evict leaves' copies, and about 150 start.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Standby epoch
+
+A repair across regions does not fit a deadline of 250 ms. So the spare capacity can run a second placement all the time, and a
+subscriber takes each window from the better of the two epochs. An operator with the same worker and the same shared inputs in both runs
+once; any other has a *copy*. Copies cost up to twice the workers' CPU time and frames.
+
+| `standby_epoch` | A pipeline has one |
+|---|---|
+| `auto` (default) | If `deadline_ms` is below 500, copies fit, and they lower the loss |
+| `always` | At any deadline, if copies fit and lower the loss. It also covers a failure while the placers are down. |
+| `never` | Not at all |
+
+The search puts the two upper trees in different domains, and copies the leaves with the most value per demand. It minimizes the worst and
+the mean loss over all failures of one cluster or domain. Half of the worst case is the first output's loss, and half that of all outputs by
+`weight`. It counts sources whose gateways would all fail too. It runs after any `--solver`, and ignores `target_coverage`. It takes 60% of
+`--time-limit`; a placer gives it `solve_time_limit_s` per 1,500 operators, from one to four times that.
+
+`plan --json` and each pipeline of `status --json` then have `standby_epoch`, and `what_if` and `until_repair` count the better epoch.
+
+| Field | Meaning |
+|---|---|
+| `assignments` | The cluster of every operator, shared or copied |
+| `worst_case_coverage` | Of the first output in the better epoch, over all failures of one cluster or domain. With several pipelines, `plan` has the least. |
+| `expected_loss` | Of the better epoch, sampled above 13 clusters and domains. The top-level one is the primary's alone, which is up to twice that of a single placement. |
+
+The reference workload's worst case is about 98, 92 and 86% at 50, 70 and 85% utilization. A pipeline that should have a standby epoch
+`is_unprotected` while its worst case is below 50%.
+
+- **Capacity.** Both epochs together fit every cluster and machine. Copies take only what the primaries and the other pipelines' warm standbys leave,
+  so they cause no refusal and no shedding. A cluster's `load` includes them, as `standby_epoch_load`.
+- **Deadlines.** A placer takes its median round trip to the workers for that between any two clusters, and to clients. The search then keeps each
+  path within `deadline_ms`, and `missed_deadlines` of `status` names every pipeline, paired or not, with a path that is too long.
+- **State.** The copy of an operator other than an aggregate is its warm standby. If that does not fit, the standby epoch lacks the operator.
+  The pipeline's remaining standbys are warm only in the capacity that its copies leave.
+- **Repair.** The epoch with the better surviving coverage becomes the primary, unless they are within 1%. Its live operators keep their
+  workers, except to avoid shedding. Displaced copies are replaced where they fit. If they would open over 200 links, only
+  those of the top of the tree are, and the epochs share the rest until the next rebalance. The history does not count
+  an operator whose copy takes over as moved. A drain works the same way.
+- **Restoration.** The next rebalance improves the pair where that is worth its moves. After a join it starts within 0.5 s. Its
+  `preparation` epoch opens the links of both epochs.

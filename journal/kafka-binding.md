@@ -76,3 +76,31 @@ readings/s. The other 0.02 cores do not seem to grow with the rate; their cause 
 
 With each message sent to a random partition, one run of 12 s at 2 million readings/s took 0.67 cores, with LCS 0 and no wrong result. Its
 median latency was 265 ms, against 171 to 174 ms with keys.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Partitions
+
+Key the messages by source if you can: a broker's outage then affects only the sources of its partitions. A topic without keys works
+too. Partitions in which one source has had readings form a *group*.
+
+A window is sealed only once certain other partitions have been read to their end. The gateway asks their leaders for that end, so an idle
+partition blocks nothing. The wait takes about 0.1 s; if it outlasts the deadline, the source is not covered.
+
+| The source or window | Waits for |
+|---|---|
+| A source in one partition | No other |
+| A source in a group | The group's partitions |
+| A source's first window at this gateway | All partitions. A source in one partition ignores those that stall for 45% of the deadline, or 3 s, unless no owner of their shard reports |
+| A window with fewer readings than usual, if the source has a `rate` | All partitions |
+| A watermark from outside the source's group | All partitions |
+
+Two cases can leave a covered window without a reading, which is then counted as `late`:
+
+- A source without a `rate` sends to a partition outside its group for the first time, and that partition is stalled, or the news of it reaches the source's owner only after the seal.
+- A sender cannot reach one of its partitions for longer than `allowed_lateness_ms`, while it reaches another and the gateway reaches both.
+
+`min_completeness = 1` excludes both for sources with a `rate`. A group also waits for open transactions, so its results can take two
+commit intervals.

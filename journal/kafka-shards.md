@@ -77,3 +77,24 @@ mappings exist once. They were tested with the registry client's serializers and
 - Until the last split, 330 s after partitions were added, one pair of gateways may read the whole topic. Keys that move later, or for
   another reason, leave the groups merged until partitions are added again or all owners restart together.
 - Each owner sends its table of sources to each other owner, so the start of `n` gateways moves `n²` tables.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Shards
+
+A connector has `shards` (default 24) with `replicas` owners each (default 2). A group belongs to the shard whose index is its lowest
+partition modulo `shards`. So a shard can be empty, and a topic without keys is read whole by the owners of one shard.
+
+The owners tell each other, over their peer links, which sources they have seen in which partition and how far they have read. None of
+the following needs a restart, and only the first needs the placers.
+
+| Event | Effect |
+|---|---|
+| An owner fails | The other owner continues. The successor replays the open windows, so with `replicas: 1` only those that are due before it has caught up are lost |
+| A source appears in a second shard | The two groups merge. The owners of the merged group's shard replay the partitions that they gain, and the others stop reading theirs |
+| Partitions are added | Moved keys merge their groups, often all of them. The groups are split again after 15 s, 60 s and 330 s, each time with a replay |
+| A watermark names sources of another shard | It is passed to their owners |
+| A pipeline of the connector is deployed | Every owner replays the open windows |
+| No owner of a shard can be heard | New sources, and windows that wait for all partitions, are not covered in any shard |

@@ -4,7 +4,7 @@
 
 The first bound priced capacity and kept only each path's leaf and root. On the reference workload it gave 1.067%,
 0.805% and 0.697% for seeds 1 to 3, against best known losses of 1.516%, 1.229% and 1.348%: ratios of 1.4 to 1.9. The
-target was 1.25 within the solver's own second. The proofs are in [solver-guarantees.md](../docs/solver-guarantees.md).
+target was 1.25 within the solver's own second. The proofs are in [solver-guarantees.md](solver-guarantees.md).
 
 Times here are from a shared, often overloaded machine. The bounds at 3,000 operators are converged values.
 

@@ -43,3 +43,14 @@ Real runs: 10 workers pinned to a core each, 23 models, `cpu` understated five t
 My wrong guess was that three consecutive samples show sustained use. Each is a mean over eight windows, so one event fills all three.
 
 A rule of 1% growth in three samples followed a slower leak without end. Now growth counts once it has stopped for as long as it lasted.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Demands
+
+`demand: {cpu: 0.05, memory_mib: 128}` declares cores and memory, which must fit one machine of a cluster whose `capacity` has those
+resources. Workers measure both, and `status` and `deploy --dry-run` list the operators that use more than they declare.
+The placers then count the measured use, and move or shed operators to fit it. They raise a demand that is exceeded by 50% for 6 s or by 5% for 30 s,
+and lower it again after 60 s, never below the declared one. Memory counts only once it has stopped growing.

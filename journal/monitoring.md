@@ -45,3 +45,22 @@ which starts from the local placer.
 
 Worker metrics are off by default. Importing aiohttp and prometheus_client adds 12 MiB and 0.26 s of CPU time to a worker,
 and the placers already export each cluster's load and worker count.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### How coverage is observed
+
+Each placer forks a `monitor` process, which subscribes to the outputs, and on demand `what-if` and `compiler`, which
+parses pipelines. They restart after a failure, and repairs never depend on them.
+
+- **Monitored outputs:** every pipeline's first, then every second and so on up to 16, and every output that is not an
+  `aggregate`.
+- **Each placer has its own view.** The dashboard fills a placer's gaps in coverage, values, alerts and alarms from the others;
+  its metrics do not.
+- **An intermittent loss is averaged.** After two separate dips within 10 windows or 2 s, coverage is at most that period's mean.
+- **The monitor keeps 3,600 windows in memory,** or 120 beyond those 16 outputs, and 16 MiB of each output's missing
+  sources. Its own stall is a gap, not a loss.
+  A restart or a gap resets "since", which is then marked `≤` or "or earlier". For longer records, use the
+  archive.

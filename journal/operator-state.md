@@ -172,3 +172,79 @@ Healthy workers were still removed after three of the faults. Two drains took 16
 This run was also easier than the first: its placers had four cores instead of two, and no fault included a leader. A profiler
 in the workers recorded 53 loop stalls of 150 ms or more. Eight were mostly garbage collection, of up to 280 ms, and 15 were
 mostly off the CPU. They are not fixed.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Operators and their state
+
+Aggregates run on the worker's event loop. Every other operator has a process at lower priority, and messages above 96 KiB
+reach it through shared memory. Its state is a snapshot and a **log** of later inputs, which only the primary writes.
+
+- The primary forwards inputs to its **standby**, and commits a window's best one at the release time. A snapshot is sent only if
+  the logs differ or to shorten a cold standby's log.
+- A standby accepts only the primary of its **term**: a run of epochs with the same pair.
+- A new primary without a log first receives the standby's. A promoted learner's log counts only if it was synchronized in the last term.
+- A log carries the definitions of earlier versions whose inputs it holds, so any worker can continue it after an update.
+- A former primary or standby, or a standby whose log a provisional state displaces, retains its log, and **offers** it to the current
+  primary, or to a shed operator's standby, until that has a final log which its own standby has acknowledged. `memory_mib` does not
+  count a retained log.
+- Only the logs of the **in-sync replicas** count, and later ones: the pair of the last term that may have had a durable result, even if it
+  never received that term's epoch. A term in which no replica has reported a final state has no durable result, and leaves them as they are.
+  The next epoch after such a report, if necessary an `adjustment`, ends that.
+- A standby that runs in the standby epoch lists its inputs' keys in its acknowledgements. The primary commits an equal input by its key, and asks
+  for one where its own is absent or incomplete. The acknowledgements also say which state each later evaluation used, which a durable result's must not exceed.
+- A primary that finds no log starts a **provisional** state. An offered log replaces it, and gains its later inputs unless they
+  are compacted. The provisional state becomes final after 300 windows, or once no worker has been down for 3 s. If half of the workers
+  are down, its first results wait 0.25 to 4 s for an offer, by how long it had no input, but no window waits for over half of its
+  remaining time.
+- Results never wait for the standby. They are provisional until it has acknowledged their state in the current term.
+- A warm standby takes over a slow evaluation after a quarter of the slack, at most 100 ms, of silence. The next epoch reuses the output for an equal input.
+
+### Operator state
+
+A result's state contains only earlier windows, each at most once, in order and from one epoch. Unless the state restarts,
+every later result's state extends it, except that a failover may replace the newest windows of a `provisional` result.
+A subscriber that is cut off together with a replaced primary keeps receiving that primary's results, marked `provisional`.
+A state with a standby survives the loss of one failure domain. On a nearly full fleet, a repair may move a surviving operator, which
+then has only one copy until the transfer completes. Its state restarts if that worker fails. That can be part of the same
+failure only where domains overlap, or if the vacated worker has no room for the copy. If the link to the standby is cut, results are
+provisional for about 2 s, until the stream is rerouted. `tests/simulation/test_operator_state.py` compares every payload and state with a
+sequential computation.
+
+A state also survives if all of its replicas are removed but one of their workers keeps running, for example when the placers are cut
+off with a few workers, or a shed operator's worker is drained or stopped. Meanwhile the operator may run on a
+provisional state, whose results are `provisional`. If the provisional state's
+replicas are lost too, the state is still resumed once either former replica returns. A provisional state becomes final after
+300 windows (`test_state_resumption.py`).
+
+With a standby epoch this holds for the results of both epochs, and those of the state's standby are always `provisional`. The replicas may commit inputs
+that differ by the rounding of their sums.
+
+### Failures
+
+Operators run in child processes. Once a kind has four on a worker, up to 16 small operators share one, with its module
+globals and threads. If one crashes, leaks or takes 15% of the deadline, the others move to other processes with their
+state and repeat the window. So a failure loses only its paths and causes no epoch. The worker's log, `status`, the
+alert `OperatorFailing` and the missing reason `operator_failed:NAME` name it.
+
+| Failure | Reaction |
+|---|---|
+| The function raises, calls `sys.exit`, or takes longer than the window or the deadline | The process continues |
+| The process exits | It restarts with its state after 50 ms, doubling to 10 s |
+| A call exceeds twice the deadline, and at least 3 s, not counting its wait for a core | The same. Each consecutive failure extends the timeout |
+| Memory grows by 2 GiB | The same |
+| Adding one window to a state fails twice | The state omits that window; if the next fails too, all pending ones |
+| Restoring a state fails twice | The state restarts |
+| After an update of the sources or metrics, the previous version fails four times before it has added its last windows | The state restarts |
+
+### Scheduling
+
+An operator that takes over 20 ms waits for the sources of the last three windows, at most until it and its consumers
+still fit before the deadline. A worker runs one such operator per core at a time, in order, so an overload delays only
+the last. It logs `an operator missed a window`.
+
+Isolation and the standby cost about 1.8 ms of CPU time per window for a small leaf, and 16 ms for a 250 ms model
+(`python -m benchmarks.operators.operator_overhead`, AMD EPYC). After a repair, a worker copies states at 2 to 8 MiB/s, and results are `provisional` meanwhile.
+With thousands of operators other than aggregates on two-core machines, faults have still lost windows.

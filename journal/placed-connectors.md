@@ -87,3 +87,51 @@ to 0.03. Much of the rest is work for each of the 200,000 sources, shed or not.
 - `ingestion_loss` is separate from `expected_loss`, whose definition the scorer fixes, and the solver does not place operators by it.
 - The what-if table ignores the survivors' capacity. Balancing ignores HTTP and pinned inputs.
 - The simulator has no devices. The planner has a seeded property test, and the gateways' side is tested on real processes.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Shards
+
+The placers divide the devices into about 64 *shards* of equal load, and a topic into `shards`. A device keeps its shard while the file
+changes, so adding one affects no other. A shard has `replicas` owners that share as few failure domains as possible. Each reads all of
+it, and the first complete copy of a source's window counts. While no owner fails, the gateways need no placer.
+
+| Event | With two replicas | A device with one |
+|---|---|---|
+| An owner fails | No window is lost. One epoch adds another owner, if it has the capacity | It loses the windows until the new owner has connected |
+| A gateway joins, or the loads differ by over 20% | One owner is replaced, once the other has read the shard for a window and a deadline | It moves only off a gateway above its capacity |
+| `drain`, or a gateway stops | Likewise | It moves at once, and loses its open window |
+
+- While a pipeline's `deadline_ms` is below 500, a gateway that has shards gains at most one more each second, and none while it uses over
+  70% of a core. So a takeover delays no window, but a second replica returns only after some seconds. A shard without an owner never waits.
+- A device never has more connections than `replicas`, apart from those of gateways that have failed. So for one window after a move,
+  only one owner is complete.
+- A gateway that is cut off from the cluster closes its single-connection devices after about 5 s. One that has been displaced
+  reconnects only once it has confirmed that its epoch is current.
+- The streams of one station share a shard if they have the same `replicas` and `allowed`: at once if `sources` names the source in both,
+  and otherwise some seconds after they reach different gateways, unless the shard would exceed half of a gateway's capacity.
+- A gateway whose `cluster` is not `allowed` never gets the shard, even if no other is up.
+
+### Capacity
+
+A gateway's `capacity` is in readings/s. `apply` is refused with exit status 3 unless the gateways that are up and undrained can carry
+every shard with its replicas, or with as many as there are gateways. A file that only removes connectors is always accepted.
+
+A connector's load is its `rate`. Without one, it is the declared rate of the sources that its `sources` or its own name identify. The
+other connectors of a pipeline share the rest of its rate equally. Once the gateways have measured the loads, moves use those. HTTP
+traffic does not count.
+
+### Status
+
+`status` lists each gateway's shards and load, and each connector's problems. With `--json`:
+
+| Field | Content |
+|---|---|
+| `connectors.NAME` | `kind`, `replicas`, `shards` with the `owners` that are up, and any `problems`. Each gateway reports those of at most 200 connectors |
+| `gateways.NAME` | `cluster`, `state`, `capacity`, `load`, `shard_count`, and the `problems` of its inputs |
+| `pipelines.NAME.ingestion_loss` | The expected share of the sources' value whose owners are all down. `expected_loss` counts only the operators; their sum bounds the total |
+
+The what-if table, the shortfall probability and `drain --dry-run` count each source whose shard is known, which is once a gateway
+has received it. They take a shard's value to be spread evenly over the leaves, and ignore the capacity of the surviving gateways.

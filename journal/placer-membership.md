@@ -32,3 +32,22 @@ begins once the previous epoch is durable and etcd's voters match it.
 `python -m benchmarks.maintenance replace-placers --workers-per-cluster 2`, seeds 71 and 72, at 2.04 million readings/s on 11 cores:
 all five placers were replaced in 53 and 43 s, with no lost coverage. In the earlier reproduction, the returning placer now causes no
 leader change. The fault campaign replaces a placer twice in each run.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Membership
+
+A placer's `index` is its permanent identity, and each epoch names the members. Files hold only seed addresses: running
+workers and clients learn the rest. Write a placer's address the same way in every file.
+`placers apply` adds or removes one member per epoch, each once the previous step is
+durable. A removed index is refused for good. A replica that an earlier placer left on the host is ignored, and renamed to
+`store.sqlite.obsolete` once the store has an epoch.
+
+Without `configure`, list each entry's identity in the placers' `placer_indices`. Start the new placers without
+bootstrapping, then restart the others one at a time with the new files. A later set takes effect once a majority of the
+members' files name it.
+
+A single placer that stays a member gets peers only once it runs with a file that names them. With its old file, it would
+continue alone after its disk was lost or rolled back.

@@ -164,3 +164,44 @@ A pause cannot reach half of Flink's time in this design. At best, the missing r
 which takes about 20 ms more. Suspecting a report after 1.15 instead of 1.6 intervals would gain 11 ms on paper, and would take a
 24 ms stall for a failure; it was not built. Computing every window under the fallback as well needs no detection, but gives an
 operator two accepted outputs in one epoch, which promise 2 forbids.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Reaction
+
+The leader repairs first, and has prepared repairs for the eight most loaded domains. After 5 s without an
+epoch it rebalances, or up to 60 s later while a running worker waits to rejoin, links are rerouted or a tenth of the workers' timers run over 15 ms late.
+Within a cluster, operators fill the workers in subtree order, so that a failover opens few connections.
+
+An epoch names a **fallback** worker for each operator that the loss of the main output's most loaded domain would move, and
+those links open in advance. A fallback reserves no capacity. The next join (up to 5,000 operators), rebalance or planned
+change renews it; `fallback_links = false` disables it.
+
+### Repair within 10 s
+
+A failure is detected when a majority of the placers agree on it. An epoch without the failed workers is committed within 10 s
+of that, not counting time without a majority. Results of an older epoch may be delivered or dropped, but are never combined with a newer one.
+
+Standby placers take over from a silent or stalling leader. The new epoch recomputes the open windows.
+
+**Limits.** `status` says why a repair is withheld.
+
+- When more than half of the workers seem to fail at once, the placers wait 3 s. Once one returns, the others get up to 3.75 s more.
+- A worker or cluster that is silent alone takes up to 2 s to be detected while it is busy, or while machines stall.
+- Above 64 relays, relays monitor each other. A cluster that fails together with both of its monitors takes 3.2 s longer. If both relays and four
+  randomly chosen workers of a cluster hang together, its other workers are removed too, and rejoin.
+- Above `max_linked_workers`, only the cluster's last live worker is asked instead of those four. A worker without a link to the placers learns of rotated tokens and of a step in
+  fleet time within 2 ms times the number of workers, or 75 ms times that number if its relay withholds the notice.
+- A restarted placer votes no worker failed until 1.25 s after most have reconnected, or for 5 s.
+- The limit can be exceeded if the majority keeps restarting before those waits end, or if every
+  placer, or a starting one that the majority needs, keeps stalling for over 0.5 s at a time.
+- A worker that answers heartbeats but is slow or cut off from data takes a few seconds to evacuate.
+
+**Check.** The limit is applied from the detection, and from the injection of a crash, pause or complete partition, until a client
+sees a commit of which neither epoch uses a failed worker. Periods with a majority add up. While a clock is shifted or no possible leader can reach the recording subscriber, the
+epoch's own times are used. Every covered source has a path to the output through running workers of the result's epoch.
+
+**Scenarios.** `root_domain`, `domain_during_rebalance`, `inbound_partition`, `two_domains`, `no_majority`, `crash_without_placers`,
+`partition_without_majority`, `one_machine`, `all_relays`, `slow_worker`, `data_links_cut`, `unobserved_majority`

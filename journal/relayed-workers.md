@@ -76,3 +76,23 @@ The reference workload on 240 workers, with TLS and `max_linked_workers=0` on se
   the detector takes 0.36 s of CPU time for the crash or the pause of 20,000 of them, with 15,000 links.
 - **Votes still name workers.**
 - **The constants.** Admission and the readmission backoff are still separate from the suspicion score, and this change adds constants.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Large fleets
+
+With over 64 relays and over `max_linked_workers` (2,000) machines, a placer keeps links only to each cluster's *contacts*: its two
+relays, and its last live worker as a witness. A worker registers with every placer when it starts. Once it is a reported member, each
+placer *dismisses* it after 5 s, and the link closes.
+
+| Event | Effect on a dismissed worker |
+|---|---|
+| Its relay omits it, or finds it late | Each placer connects to its advertised address and probes it, at most 200 workers a second. So no report removes it. |
+| All three contacts of its cluster are silent | It fails with them, without a probe |
+| A link to its relay closes, it becomes a relay, an epoch removes it, or it shuts down | It reconnects at once |
+| Its data links are late, a placer has restarted, or fleet time has moved by 0.1 s | It reconnects within 2 ms times the number of workers: 24 s at 12,000 |
+| None | It reconnects about every 50 ms times the number of workers, and at most once a minute |
+
+It learns of rotated tokens and of fleet time, and reports its own clock, only when it reconnects.

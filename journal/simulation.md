@@ -81,3 +81,70 @@ Measured with 12 s faults, 1 s windows and 12 seeds each:
   in these fleets), and a subscriber does not report a silent link to its output's worker.
 - Cutting one worker's data links lost up to 2 coverage-seconds; the ping timeout is 1.5 s.
 - Two updates lost up to 2 coverage-seconds. A new source or metric is not covered until its first whole window.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Schedules
+
+A schedule starts 1, 3 or 5 placers and 3 to 8 workers, injects 2 to 12 overlapping faults, and reverses them. Faults last
+up to 0.7 s in 97% of schedules, otherwise up to 14 s. Half of the outages last until their repair.
+
+| Area | Faults |
+|---|---|
+| Processes | Kill, power loss, pause, gradual slowness, graceful stop of a worker, a producer or a gateway |
+| Network | Full, one-way and partial partitions; packet loss; resets; stalls; duplication; reordering |
+| Clocks | Jumps of up to an hour |
+| Commits | Unknown outcomes, a minority failing at each step, a deposed leader, a slow store, restores |
+| Admin requests | Deploy, update, undeploy, drain and inventory changes, with retries, lost replies and late duplicates |
+
+### Ingestion
+
+Producers and gateways run the production claims, membership, forwarding and ingest code. A schedule has one mode.
+
+| `producer_mode` | Receivers | Readings |
+|---|---|---|
+| `single`, `split`, `redundant` | Python producers, with an `id` in half of the schedules | From one producer, from two with disjoint sources, or from two redundant ones |
+| `gateway`, `standalone_gateway` | One gateway: a member, or not | All to it |
+| `redundant_gateways` | Two members | All to both, with `?redundant=true` |
+| `balanced_gateways`, `three_gateways` | Members that fail with their clusters | Each request to a random gateway. The balancer skips only one that reports a partition |
+| `standalone_gateways`, `moving_producers`, `mixed_inputs` | Two gateways that are no members; two Python producers; or two members and one of each | A sender moves in mid-window and may repeat the window, or splits its requests among them until the faults end |
+
+Senders are outside every domain. They reorder and regroup a window's readings, retry after 0.1 s, and may lead the clock by 1 s.
+A tenth of their first requests is delayed by up to 1 s, and a tenth of those replies is lost. `--ownership` draws the last two rows,
+and adds 1 to 4 faults of the receivers. A trace lists every response, shard and fence.
+
+### Checks
+
+The history checker judges every result, epoch and admin request. The simulation adds:
+
+- No epoch is distributed before its commit, and no number is reused.
+- Only the incarnation that an epoch names sends an operator's partials.
+- A covered source has every reading that was acknowledged, once. A reading without an answer may count once or not at all.
+  A refused reading must not be missing either, unless its window was due or the cause was `future`, `not_owner` or an unknown name.
+- An ownership epoch repeats its predecessor's placement.
+- No core raises an exception or logs an error, and the epoch rate is bounded.
+- Within 60 s of the last fault, one placer leads, every worker is a member, and results are complete and on time.
+- In a tenth of the schedules, a lasting partial partition follows. Coverage must return within 2 s, except what is shed because a domain is cut from the only placer.
+- In 1%, no idle core may retain a closed link or an oversized container.
+
+`test_ownership.py` also requires full coverage without faults, and through the failure and return of a gateway's domain.
+`test_short_deadlines.py` requires it at short deadlines, and two windows after an overload of all workers.
+`test_safeguards.py` removes one safeguard at a time, and expects the violation. `test_standby_safeguards.py` does so with mixed epochs and overcommitted copies.
+
+### Limits
+
+- One case is exempt from the check of acknowledged readings (`silent_producers.py`): an application gives parts of one window to two
+  Python producers, and the first has crashed or does not answer the fence request. Its readings may then be missing.
+- `test_ownership.py` has five schedules that are expected to fail. In three, a partition between gateways costs coverage for over 2 s.
+  In two, a Python producer that is cut off accepts a source that the placers grant to another.
+- With `--fast`, a message costs its sender and its receiver 20 to 300 µs, whatever its size. HTTP senders then run only with 100 ms windows
+  and round trips up to 10 ms, because each waits for a window's answers.
+- Kafka and C37.118 inputs are not simulated.
+- The store is a model. `tests/store/` tests etcd. `test_lost_disks.py` adds rolled-back disks; `DISK_SCHEDULES=0:400` sets its seeds.
+- The local search reads the real clock, so deployments use the `spread` solver and a rebalance is random. Repair and
+  verification are the production code.
+- TLS, authentication, the HTTP server, contention for cores and the classifiers' alerts are tested on real processes only.
+
+Benchmarks has the latest counts.

@@ -1,6 +1,6 @@
 # Full derivations of the solver's guarantees
 
-[docs/solver-guarantees.md](../docs/solver-guarantees.md) has the claims and the arguments. These are the details.
+[solver-guarantees.md](solver-guarantees.md) has the claims and the arguments. These are the details.
 
 ## Notation
 

@@ -62,3 +62,21 @@ followed, and the published figures use seeds 105 to 108.
 - A 1 s plan of 30,000 operators is not a local optimum, so the first machine event after it takes up to 7 steps, which gain
   up to 4%. The search is random and has no state, so it can also find one more step after it has found none.
 - Several outputs of similar weight (`forest`) end 3 to 6% above after a domain's loss.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Rebalance
+
+A rebalance combines two steps of the solver, each of at most 1,000 moves. If it moves or copies over 100 operators, a `preparation` epoch
+names their destinations 2 to 5 s earlier, so that the new links open in the background. A failure or another change in that time cancels it.
+With over 4,000 movable operators, or after over 1,500 moves, rebalances follow each other, `rebalance_delay_s` apart, until none is worthwhile. Restoring shed operators, deployments and updates have no move
+limit. With tens of thousands of operators, a deployment can be followed by several.
+An operator with a warm standby and under 1% of all value keeps its worker.
+
+| Case | Required reduction of the expected loss |
+|---|---|
+| Up to 1,000 operators; any deployment or update | 0.5% + 1.5% × the share moved |
+| More | max(0.07%, 10 / operator count) + 3% × the share moved |
+| `target_coverage` | Instead, about 3% of the shortfall probability |

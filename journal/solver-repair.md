@@ -151,3 +151,29 @@ The one plan at 2.13 came from the linear program, which divided each class betw
 Classes by dominant resource gave 1.09, but a program then took up to 5 s. Pooling equivalent clusters brought that to
 0.2 s. Giving a pool's whole addition to one cluster distorted its mix, and plans reached 2.1 times the bound in `units`;
 additions in proportion gave 1.06 for that case. What remains there is 20 MiB on an addition of 313.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Repair
+
+A repair (`plan --previous`) is deterministic and idempotent.
+
+1. If the survivors cannot hold everything, it sheds the subtrees of least value per demand, running ones included.
+   `shed_share` is their value.
+2. To lower the expected loss, it moves at most 10% of the operators, and no more than were displaced. Moves that avoid
+   shedding are unlimited. Displaced leaves of one consumer stay together where they fit, to open few links.
+3. It restores shed operators that fit, shedding others only for a gain of 0.1%.
+
+A placer starts from its standbys and from the links that it has opened in advance. It also keeps a placement of every
+operator while any is shed, so nothing stays shed once its machines are back. `status --json` has all this, and is a PLACEMENT:
+from it and the file of every deployed pipeline, `plan --previous` and `evaluate` give the placer's repair, with the clusters that are
+down or drained counted as failed. One entry of its `pipelines` is a PLACEMENT too, but lacks the other pipelines' load, and needs
+`--failed` for those clusters.
+
+### `plan-capacity`
+
+It enlarges existing machines so that any N domains of a kind can fail without shedding. A linear program gives
+`lower_bound`. The plan adds 1.5%, and more until the repair of every such failure (at most 2,000) sheds nothing. GPUs
+are whole per machine. Those repairs start from a `greedy` placement. It exits with status 3 if `allowed` lists prevent it.

@@ -20,3 +20,22 @@ loss, and the next 8% little. With nearly all spare capacity in standbys, the pl
 
 This model counts a standby as instantly live. In the runtime it needs an epoch, as a repair does, so measured lost
 coverage must decide the default, not this table.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Standbys
+
+Every operator other than an aggregate gets a standby from free capacity. In order of preference, its worker shares the
+fewest domains with the primary's, can hold the promotions after any one domain's loss, and has the capacity and the memory to run
+it (*warm*). A warm standby counts its whole demand; a *cold* one only stores the state. Standbys are warm in order of expected
+loss avoided. A repair or rebalance takes their capacity only to avoid shedding. One moves when another worker meets more of
+these conditions.
+
+A repair promotes standbys, and moves a running or promoted operator only to avoid shedding more value. It replaces up to 32
+lost standbys; otherwise an `adjustment` epoch does, 1.5 s later.
+
+A drain, rebalance or update first starts the new instances in a `preparation` epoch, and switches once they hold the state.
+Commands on other objects proceed meanwhile. It fails, changing nothing, if they lack memory, crash, or take over 100 s; they keep loading
+for 5 minutes, so repeat it.

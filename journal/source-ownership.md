@@ -81,3 +81,50 @@ a promoted backup replays its log before it answers.
 - Taking sources one call at a time from a live producer costs an epoch each. So does each new source of a gateway that is no member,
   which never accepts before the grant.
 - A restore from a backup with another catalog drops that pipeline's owners and fences. Running producers claim again.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Owners
+
+Each source has one input: a Python producer, HTTP, a Kafka topic or C37.118.2. Its **owners** each get all of its readings, so a leaf
+takes the first complete copy and waits for nobody.
+
+    sender ──▶ any gateway ──▶ the shard's primary ──▶ leaf
+                                      │ before the answer
+                                      ▼
+                               the shard's backup
+
+- A producer or gateway **claims** a source with its first reading. The leader grants many claims in one epoch, which moves no operator.
+- Before that, it asks the pipeline's other owners which windows they have sealed or have readings of. The epoch records these
+  **fences**, and the new owner covers no such window. For an owner that does not answer, the claimant asks the leaves.
+- Gateways that read one topic or station, and `redundant` senders' producers and gateways, are replicas.
+- The placers divide HTTP sources into shards. A primary neither answers a request nor sends a sealed window
+  before its backup has logged the readings, so a replaced primary can do neither. Without a backup, a lease and `max_lead_ms` separate it
+  from its successor, which is the one place where exact coverage depends on the rates of clocks.
+
+`experiments/models/` has Spin models of the fences and of the forwarding.
+
+### Several producers for one source
+
+Only a source's **owner**, which the placers record, counts its readings. A producer claims each source with its first reading.
+
+| The source has | `send` |
+|---|---|
+| no owner | accepts at once. Its windows are delivered once an epoch has granted the claim. |
+| `redundant` producers, and this one is `redundant` too | accepts at once. Each must get every reading, and the first complete copy of a window counts. A source without one delays its result until two have reported it, or until shortly before the deadline. |
+| another Python producer | waits for the grant, and supersedes that producer. Its next `send` of the source raises `RidethroughError`. |
+| a gateway's input | refuses with `not_owner` while that input has readings of the source in an open window, and otherwise waits for the grant. |
+
+A window that the previous owner has sealed is `late`. One of which it has only accepted readings is incomplete.
+
+An owner that does not answer the placers within 0.2 s (a gateway: 1 s) counts as crashed. The first claim of one of its sources
+then takes all of them from it, and the readings that it has not sealed are lost unless you send them again. A window that had begun
+then counts only if its first reading is within one mean interval of its start (a single reading: in its first half).
+
+Any connected owner may have accepted readings of a source without an owner. If one does not answer within 0.8 s, as when its event loop
+is blocked, the windows of such a source that began before the grant are incomplete.
+
+A new claim needs the placers. If it is not granted within 2 s, `send` stops waiting, and refuses the readings of every source
+without a grant as `not_owner`. Granted sources need no placer.

@@ -89,3 +89,64 @@ slow-disk test took 62 to 95 s in six runs before, and 52 to 68 s in six runs af
 
 A joining member's etcd exited with status 1 about once per campaign run. In the one case that was traced, a live peer had restored its URL, which the
 joiner had taken for absent. The retry costs about 1.5 s, and was left as it is.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Restarts
+
+etcd lets a member with an old disk vote, and a rolled-back disk looks like an intact one. So etcd always starts empty, and
+each placer keeps its own copy of the store, the *replica*, in `store.sqlite`. Its values have checksums. A corrupt replica
+is renamed and refilled, and a single placer refuses to start if its latest epoch is damaged.
+
+| The other placers | A starting placer |
+|---|---|
+| Have a quorum | Joins etcd as a learner, catches up, and then votes |
+| Have none | Waits for a majority. They found a new etcd cluster, a *generation*, and fill it from the latest replica. |
+
+An epoch that names a new pipeline version or inventory is distributed only once a majority of the replicas have saved it.
+Until then no epoch follows it, not even a repair. Any other epoch is distributed as soon as it is committed. A placer that
+restarts serves the latest epoch of its replica at once, so that one is lost if no other disk has it yet and this disk then fails.
+
+An admin change is acknowledged once a majority of the replicas and the relays of at least half of the clusters hold it.
+While fewer are reachable, changes are refused; repairs continue. A new generation commits nothing until it has one of two
+proofs that no acknowledged change is missing:
+
+- every placer's replica, or
+- reports from relays in more than half of the clusters. A worker that has restarted is no relay.
+
+So a restart of all placers, or of a majority while the fleet runs, needs no manual step. No timeout replaces the proof.
+Until then the placers are not ready, and `status` fails with what they await:
+
+```
+error: waiting for placers 0, whose disks may hold epoch 42. If they are lost for good, run `ridethrough placers proceed`, ...
+```
+
+`ridethrough placers proceed` is the one override, for these waits and for refused changes. It may lose what only absent
+placers hold, so check `history` afterwards. It ends when the relays return, or when the placer or its store restarts, because
+the placer may have been replaced meanwhile. Remove clusters that are lost for good from the inventory, and none is needed again.
+
+SQLite and external etcd need those relays too, because the workers may have moved to a backup that was restored at another
+address. They do without them if every worker that is down refuses a connection, as a stopped process's host does; at most
+128 are tried. Clusters that never had a worker do not count. Stop a replaced placer if half of the
+others stay with it, or if a firewall rejects its connections. Running clients drop it; those that start need their new files.
+
+A placer whose shutdown would leave the next generation one relay short waits up to 10 s for that relay. An epoch that only
+the workers hold is adopted if its documents are stored, and `history` may then show a `restore` after it. For that case an
+epoch carries the last 16 history entries, within 8 KiB, each with its moves if those take at most 1 KiB. The requesters'
+token names and addresses are encrypted with a key that is derived from the placers' token; actions and request IDs are not.
+An entry that is recovered after a rotation of that token shows its requester as `unknown`. Other entries, moves and
+requesters reappear when a replica that has them returns. An epoch that an earlier release stored has its requesters in
+plaintext, and the first epoch after the upgrade removes them.
+
+A new generation, a restore and a single placer's restart continue the epoch numbers at Unix time in milliseconds, and at
+least 1,000 higher. That passes any epoch that an absent process or disk holds, unless a placer's clock was ahead at an earlier
+such event or is behind now. Never resume a placer from a memory snapshot.
+
+| `store_state` | Meaning |
+|---|---|
+| `stopped` | etcd failed, or the placer is not a member. The log says why. |
+| `waiting` | For a quorum or a majority |
+| `starting`, `learner` | Founding a generation; catching up |
+| `voter` | Caught up |

@@ -57,3 +57,17 @@ Frames are plaintext on loopback by default, which hides a cost that a deploymen
 120 workers and two alternating pairs of runs, the time from the commit to a full result was 490 to 900 ms with `--tls`.
 Without it, it was 67 to 101 ms in five faults of six, and 450 ms in the other. This was the first version of the
 runtime; measure with `--tls` before quoting a figure for a deployment.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Phases
+
+With `--trace`, the report gains `phases`. Its tables give when half, 90% and all of the nodes had finished each phase: for a window, as
+medians over the windows before the first fault, and for each repair. The limit beside each counts the phase's one-way trips at the measured
+round trip, and the CPU time of a bare array implementation. The report also has the hosts with the last leaves, the time that
+each kind of process computes and waits for a core, and its memory.
+
+A trace observes direct links only, and adds a few microseconds to each frame. On several hosts, each measures its clock against the last
+host's, on the UDP port `--base-port`. Times are then on the producers' clock, which ends a window.

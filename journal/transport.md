@@ -34,3 +34,20 @@ A producer that sent 16 MB and closed at once lost half of that window in 9 of 4
 `flush` waits only for the event loop's buffers. The worker's next acknowledgement then meets a closed socket, and the reset discards
 the rest. A half-close is not available under asyncio's TLS, and an empty kernel send queue does not show that the worker has read
 the bytes. So the producer pings each receiver and waits for the pongs: 0 of 40.
+
+## Detailed rules at 5b4ba9f
+
+The manual stated these until it was reduced to what a user can rely on.
+
+### Epochs
+
+An epoch is one immutable record for all pipelines: its number, its predecessor's digest, its cause, the digests of the
+inventory and pipelines, live capacities, each operator's worker process (*incarnation*), the gateways, and each source's owners.
+
+- A commit is one compare-and-swap in the store, after a check that shares no code with the solver. Any placer may
+  commit, so safety needs no clock, lease or single leader.
+- The leader only reacts to failures. It is the lowest-numbered placer that hears a majority, preferring one that shares no
+  domain with the main output and does not stall. etcd's leadership follows it.
+- Placers push epochs as deltas to relays and clients, and workers pass them on. Everyone refuses a lower number, or the same
+  number with another digest.
+- The store keeps 16 epochs and 5,000 history entries, in format version 1. Workers close the links that they no longer need.

@@ -4,7 +4,7 @@
 
 Zen (INFOCOM 2008) reports a 2-approximation for trees. Searches found only its abstract, on IBM Research's site and on
 two indexes, so its algorithm and assumptions are unknown. `tree` needed its own guarantee, under overlapping failure
-domains and unequal demands. The result and proofs are in [solver-guarantees.md](../docs/solver-guarantees.md).
+domains and unequal demands. The result and proofs are in [solver-guarantees.md](solver-guarantees.md).
 
 ## Options considered on paper
 

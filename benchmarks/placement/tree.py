@@ -2,7 +2,7 @@
 
     python -m benchmarks.placement.tree [--count N] [--first-seed N] [--processes N]
 
-Exits with status 1 if a guarantee of docs/solver-guarantees.md is violated.
+Exits with status 1 if a guarantee of journal/solver-guarantees.md is violated.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""An approximation algorithm for trees. docs/solver-guarantees.md states and proves its two guarantees.
+"""An approximation algorithm for trees. journal/solver-guarantees.md states and proves its two guarantees.
 
 The trunk, the operators with the largest subtrees, goes on the root's cluster. The other operators are sequenced by
 Horn's rule (densest subtree first) and fill the clusters in order of their loss, given that the root's cluster is up.

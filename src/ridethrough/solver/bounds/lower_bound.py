@@ -2,7 +2,7 @@
 
 The loss is a sum over groups of outputs. Each group has a lower bound for every cluster that its output could be on,
 first in closed form, then raised by `PriceAscent`; only the least one counts, so it is refined first. The bound is
-valid at every step, so the time limit affects only its tightness. docs/solver-guarantees.md has the proofs.
+valid at every step, so the time limit affects only its tightness. journal/solver-guarantees.md has the proofs.
 """
 
 import heapq

@@ -3,7 +3,7 @@
 Clusters are ranked by the loss of a path that uses only them and the output's cluster. Walking a path from the output,
 the state is the highest rank so far. The path is charged the loss of its final state, and the own failure probability
 of each state that it leaves. With capacity priced, dynamic programming minimizes that charge exactly, so any
-non-negative prices give a lower bound. docs/solver-guarantees.md has the proof.
+non-negative prices give a lower bound. journal/solver-guarantees.md has the proof.
 """
 
 from typing import NamedTuple

@@ -7,7 +7,7 @@
 | `--solver tree` | At most *height* times, or e ≈ 2.72 times, the loss of any placement that leaves a stated reserve free. | Unrestricted trees |
 
 For any solver, `expected_loss / lower_bound` limits the distance from the optimum.
-The [journal](../journal/solver-proofs.md) has the full derivations.
+[solver-proofs.md](solver-proofs.md) has the full derivations.
 
 ## Notation
 
