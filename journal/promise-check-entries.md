@@ -10,7 +10,7 @@ results. The records have no workers' logs.
 | 101, +31.5 s | 39 of 40 readings | **W92**, fixed: a producer closed 10 ms into the window, and the leaf's worker was removed before the successor sealed it. |
 | 103, -4 s and +68 to +75 s; all of 102 | A closed producer's reading is omitted | **The checker's mistake.** The results had the union. If the closed producer had only one of two metrics, the checker labelled that union as truncated. With this corrected, these entries disappear from the same records. |
 | 103, +55 s | A sum that matches no choice of copies | **W108**, new and fixed. The sum matches exactly without the 27 readings that the resumed producer accepted before it got an update of the metrics. |
-| 103, +47.5 s | E20: two workers without a fault were removed | **As documented:** their cluster's third worker timed out while their probe replies were late, so the cluster was [evacuated](../docs/architecture.md#evacuation). The checker knows only the faults that it injects, not the machine's load. |
+| 103, +47.5 s | E20: two workers without a fault were removed | **As documented:** their cluster's third worker timed out while their probe replies were late, so the cluster was [evacuated](evacuation.md#evacuation). The checker knows only the faults that it injects, not the machine's load. |
 | 101, +66.5 s | D9: six sealed sources were not in the result | **Lost to a wait, no wrong result.** All six were split, and one of their producers had closed just before the window. Leaves waited for it until 70% of the deadline, while the machine took 250 to 340 ms for a request. That wait repeats on a virtual clock, and now ends at 35% (H94). |
 
 The other entries for split sources coincide with a gateway's crash, pause, partition or delay, as in W71.
