@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ridethrough.model.epoch import CauseKind
 from ridethrough.placer.api import requests
+from ridethrough.placer.detection.timeouts import Timeouts
 from tests.simulation import workload
 from tests.simulation.faults import FaultInjector
 from tests.simulation.link_faults import measure_lost_coverage
@@ -54,6 +55,19 @@ def test_a_second_domain_costs_at_most_four_windows(delay, monkeypatch):
 
     monkeypatch.setattr(workload, "DOMAIN_COUNT", 5)  # so that most placers and workers survive
     run_script(fail_domains, **FIELDS | {"cluster_sizes": (1,) * 10, "placer_count": 5, "utilization": 0.5})
+
+
+def test_the_protection_returns_although_no_rebalance_can_run(monkeypatch):
+    def fail_domains(cluster):
+        number, injector = wait_for_results(cluster), FaultInjector(cluster)
+        injector.schedule_fault(Fault("cut_power", 0.05, 1.0, "root_domain"))
+        cluster.scheduler.run_for(4.0)
+        injector.schedule_fault(Fault("pause_hosts", 0.05, 1.0, "root_domain"))
+        assert measure_lost_coverage(cluster, 1.5) == 0
+        assert CauseKind.REBALANCE not in list_later_causes(cluster, number)
+
+    monkeypatch.setattr(Timeouts, "is_overloaded", True)
+    run_script(fail_domains, **FIELDS | {"utilization": 0.7})
 
 
 def test_a_drain_of_the_roots_cluster_and_an_update_cost_no_window():

@@ -1,11 +1,12 @@
 """Decides which epoch the leader commits next, or why it withholds one. Performs no I/O and reads no clock.
 
 In order of urgency: a repair, the supersession of an epoch that the store lacks, an eviction, a join, an adjustment
-of standbys and measured demands, a rebalance. Times are on the observer clock.
+of standbys, the standby epoch's copies and measured demands, a rebalance. Times are on the observer clock.
 """
 
 import logging
 import math
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from functools import lru_cache, partial
 from itertools import islice
@@ -30,7 +31,7 @@ from ridethrough.placer.gateways.detector import GatewayDetector
 from ridethrough.placer.gateways.members import GatewayChange
 from ridethrough.placer.gateways.policy import GatewayPolicy
 from ridethrough.placer.tasks import TaskRunner
-from ridethrough.transport.messages import Diagnosis, Votes
+from ridethrough.transport.messages import ACTIVATION_PERIOD, Diagnosis, Votes
 from ridethrough.transport.node import Instant
 
 logger = logging.getLogger(__name__)
@@ -40,7 +41,6 @@ OVERLOAD_QUIET_PERIOD = 2.0  # before a rebalance, whose replay overloaded worke
 MAX_REBALANCE_DELAY = 60.0  # by an overload, a slow worker or a detoured link
 WITHHOLDING_REPORT_DELAY = 0.5
 STANDBY_CHECK_DELAY = 1.5  # after an epoch, so that copying states does not compete with its replay
-PROTECTION_DELAY = 0.5  # from a join to the rebalance that gives its capacity to a standby epoch
 DEMAND_CHECK_INTERVAL = REPORT_INTERVAL
 ADJUSTMENT_RETRY_DELAY = 10.0
 REBALANCE_RETRY_DELAY = 5.0  # after one that failed, or that was stopped for an epoch that was never committed
@@ -135,16 +135,18 @@ class Reconciler:
         if cause is CauseKind.ADJUSTMENT:  # new standbys change nothing that a rebalance optimizes
             is_pending &= self._placement is None or not all(map(np.array_equal, self._placement, placement))
         self._placement = placement
-        delay = settings.rebalance_delay_s
-        if cause is CauseKind.JOIN and state.specification.allows_standby_epoch.any():
-            delay = min(delay, PROTECTION_DELAY)
+        # A standby epoch lacks copies until the adjustments have added them, and its deadline leaves little to replay.
+        allows_copies = bool(state.specification.allows_standby_epoch.any())
+        standby_delay = ACTIVATION_PERIOD if allows_copies else STANDBY_CHECK_DELAY
+        delay = 0.0 if allows_copies and cause is CauseKind.JOIN else settings.rebalance_delay_s
         rebalance_time = now + delay if is_pending else math.inf
-        standby_delay = PREPARATION_TIMEOUT if state.retains_preparation else STANDBY_CHECK_DELAY
         if cause is CauseKind.ADJUSTMENT:  # frequent ones must not postpone a rebalance
             rebalance_time = min(rebalance_time, self._rebalance_time)
         elif cause is CauseKind.PREPARATION:
-            rebalance_time = self._rebalance_time
-        has_replicas = bool(state.specification.operator_keys) and epoch.incarnations.any()
+            rebalance_time, standby_delay = self._rebalance_time, PREPARATION_TIMEOUT
+        if allows_copies and not state.retains_preparation:  # a rebalance would delay the next adjustment by seconds
+            rebalance_time = max(rebalance_time, now + standby_delay)
+        has_replicas = (allows_copies or bool(state.specification.operator_keys)) and epoch.incarnations.any()
         self._rebalance_time = rebalance_time
         self._standby_check_time = now + standby_delay if has_replicas else math.inf
         self._demand_check_time = now + DEMAND_CHECK_INTERVAL if has_replicas and _follows_reports(epoch) else math.inf
@@ -195,14 +197,12 @@ class Reconciler:
         elif self._leadership.resign_if_exposed(state.epoch.number):
             return
         elif self._is_adjustment_due(state, now.monotonic) and self._tasks.is_ready("rebalance", now):
-            self._tasks.start_task("rebalance", partial(self._adjust_replicas, state, now.monotonic), now)
+            self._start_search(partial(self._adjust_replicas, state, now.monotonic), now)
         elif state.epoch.placement.cause_kind is CauseKind.PREPARATION and self._standby_check_time < math.inf:
             return
         elif self._is_rebalance_due(agreed, now.monotonic) and self._tasks.is_ready("rebalance", now):
             self._rebalance_time = now.monotonic + REBALANCE_RETRY_DELAY
-            self._rebalance_stop = np.zeros(1, dtype=np.uint8)
-            work = partial(self._rebalance_operators, state, self._rebalance_stop)
-            self._tasks.start_task("rebalance", work, now)
+            self._start_search(partial(self._rebalance_operators, state), now)
 
     def supersede_epoch(self, now: Instant) -> None:
         self._start_commit(MembershipChange(cause=CauseKind.RESTORE), now)
@@ -243,13 +243,18 @@ class Reconciler:
             self._demand_check_time = now + DEMAND_CHECK_INTERVAL
         return now >= min(self._standby_check_time, self._demand_check_time)
 
-    async def _adjust_replicas(self, state: State, start_time: float) -> None:
+    def _start_search(self, work: Callable[[NDArray[np.uint8]], Awaitable[None]], now: Instant) -> None:
+        """`work` takes the flag by which another epoch preempts it."""
+        self._rebalance_stop = np.zeros(1, dtype=np.uint8)
+        self._tasks.start_task("rebalance", partial(work, self._rebalance_stop), now)
+
+    async def _adjust_replicas(self, state: State, start_time: float, stop: NDArray[np.uint8]) -> None:
         self._demand_check_time = start_time + DEMAND_CHECK_INTERVAL if _follows_reports(state.epoch) else math.inf
         checks_standbys = start_time >= self._standby_check_time
         if checks_standbys:  # for the case that the adjustment fails
             self._standby_check_time = start_time + ADJUSTMENT_RETRY_DELAY
-        await self._controller.adjust_replicas(checks_standbys)
-        if checks_standbys and state.has_placement_of(self._controller.state):
+        await self._controller.adjust_replicas(checks_standbys, stop)
+        if checks_standbys and state.has_placement_of(self._controller.state) and not stop[0]:
             self._standby_check_time = math.inf
 
     async def _rebalance_operators(self, state: State, stop: NDArray[np.uint8]) -> None:

@@ -1,4 +1,5 @@
 import functools
+import itertools
 
 import msgspec
 import numpy as np
@@ -15,12 +16,13 @@ from ridethrough.placer.config import PlacerSettings
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.epochs import planned
 from ridethrough.placer.epochs.specification import Specification, compile_pipeline
+from ridethrough.placer.epochs.state import State
 from ridethrough.placer.epochs.verification import InvalidEpochError, verify_epoch
 from ridethrough.placer.ownership.epoch import build_ownership_state
 from ridethrough.placer.planning.deadlines import describe_missed_deadlines
 from ridethrough.placer.planning.measurements import Measurements
 from ridethrough.placer.planning.proposal import Proposal
-from ridethrough.solver.joint import failover
+from ridethrough.solver.joint import failover, steps
 from ridethrough.solver.problem import Problem
 from ridethrough.solver.what_if import compute_what_if
 from ridethrough.testbed.workload import make_grid_workload
@@ -30,6 +32,7 @@ from tests.solver.joint import pairs
 
 # The pair search of a small problem ends after a fixed number of sweeps.
 SETTINGS = PlacerSettings(solver="greedy", solve_time_limit_s=3600.0)
+MAX_STEP_COUNT = 10
 
 
 def make_workload(seed, utilization=0.6, has_resources=False, standby_epoch="always"):
@@ -61,6 +64,19 @@ def rebalance_state(state):
     proposal = Proposal(state, state.specification, MembershipChange(cause=CauseKind.REBALANCE), SETTINGS)
     solution = proposal.rebalance_placement(np.zeros(1, np.uint8))
     return state if solution is None else proposal.build_state(solution, state.epoch.number + 1, 0)[0]
+
+
+def extend_copies(state):
+    """Return `state` and the result of each step that follows it."""
+    change, states = MembershipChange(cause=CauseKind.ADJUSTMENT), [state]
+    while len(states) <= MAX_STEP_COUNT:
+        proposal = Proposal(state, state.specification, change, SETTINGS)
+        if (clusters := proposal.adjust_placement(checks_standbys=True)) is None:
+            clusters = proposal.extend_copies(np.zeros(1, np.uint8))
+        if clusters is None:
+            return states
+        states.append(state := proposal.build_state(clusters, state.epoch.number + 1, 0)[0])
+    raise AssertionError(f"the adjustments have not ended after {MAX_STEP_COUNT} epochs")
 
 
 def fail_clusters(state, clusters):
@@ -186,6 +202,28 @@ def test_a_repair_that_displaces_many_copies_restarts_only_the_top_ones(monkeypa
     assert counts[0] > counts[1] == 0
 
 
+def test_steps_restore_the_protection_with_few_links_each_and_without_moving_a_primary(paired_state, monkeypatch):
+    monkeypatch.setattr(failover, "_MAX_NEW_LINKS", 0)
+    monkeypatch.setattr(steps, "_LINK_TARGET", 40)
+    states, problem = extend_copies(fail_and_return(paired_state)), paired_state.specification.problem
+    assert enumerate_worst_case(states[-1]) > max(enumerate_worst_case(states[0]) + 0.05, 0.7)
+    for before, after in itertools.pairwise(states):
+        assert np.array_equal(after.epoch.operator_slots, before.epoch.operator_slots)
+        assert steps.count_new_links(problem, before.pair, after.pair) <= 56
+        assert_accepted(after)
+
+
+def test_a_step_creates_the_standby_epoch_of_a_pipeline_that_has_lost_every_copy(paired_state):
+    single = State(replace_epoch_fields(paired_state.record, secondary_slots=None), paired_state.specification)
+    assert enumerate_worst_case(single) == 0 and enumerate_worst_case(extend_copies(single)[-1]) > 0.5
+
+
+def test_a_preempted_step_changes_nothing(paired_state):
+    single = State(replace_epoch_fields(paired_state.record, secondary_slots=None), paired_state.specification)
+    proposal = Proposal(single, single.specification, MembershipChange(cause=CauseKind.ADJUSTMENT), SETTINGS)
+    assert proposal.extend_copies(np.ones(1, np.uint8)) is None
+
+
 def test_the_history_counts_no_move_for_an_operator_whose_copy_takes_over():
     state = make_paired_state(1)
     proposal = Proposal(state, state.specification, MembershipChange(state.list_members(state.main_domain)), SETTINGS)
@@ -240,7 +278,7 @@ def test_copies_cause_no_shedding_in_a_random_membership_history(seed, has_resou
         single = state.replace_record(replace_epoch_fields(state.record, secondary_slots=None))
         state, single = (apply_change(item, MembershipChange(failed, joined)) for item in (state, single))
         assert state.shed_count == 0 or single.shed_count > 0
-        state = rebalance_state(state) if step % 7 == 6 else state
+        state = rebalance_state(state) if step % 7 == 6 else extend_copies(state)[-1] if step % 7 == 3 else state
         paired_count += state.epoch.secondary_slots is not None
         assert_accepted(state)
     assert paired_count >= 10

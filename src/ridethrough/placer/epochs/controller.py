@@ -230,12 +230,14 @@ class Controller:
         if solution is not None and not stop[0]:
             await self.commit_planned(base, proposal, solution, transaction)
 
-    async def adjust_replicas(self, checks_standbys: bool) -> None:
-        """Follow the operators' reports, and with `checks_standbys`, replace missing and exposed standbys."""
+    async def adjust_replicas(self, checks_standbys: bool, stop: NDArray[np.uint8]) -> None:
+        """Follow the operators' reports, and with `checks_standbys`, improve the standbys and the copies."""
         base = self.get_state()
         proposal = await self._create_background_proposal(base, CauseKind.ADJUSTMENT)
         confirms_term = self.reports.get_state_reports().can_confirm_term(base)
         clusters = await self._runtime.compute(partial(proposal.adjust_placement, checks_standbys, confirms_term))
+        if clusters is None and checks_standbys:
+            clusters = await self._runtime.compute(partial(proposal.extend_copies, stop))
         if clusters is not None:
             await self.commit_planned(base, proposal, clusters)
 

@@ -26,6 +26,7 @@ from ridethrough.placer.planning.standby_epoch import StandbyEpochPlanner
 from ridethrough.placer.planning.standbys import StandbyPlanner, count_shared_risks, reserve_capacity
 from ridethrough.solver import planner
 from ridethrough.solver.joint.planner import improve_pair
+from ridethrough.solver.joint.steps import is_protection_better
 from ridethrough.solver.objective import compute_expected_loss, compute_live_value
 from ridethrough.solver.packing.headroom import reserve_headroom
 from ridethrough.solver.packing.machines import EJECTION_WORK_LIMIT, Packing
@@ -202,22 +203,8 @@ class Allocator:
         self, slots: IntArray, seed: int, stop: NDArray[np.uint8]
     ) -> tuple[planner.Solution, IntArray] | None:
         """Plan the standby epoch together with the primaries `slots`. Return None if no better pair is found."""
-        is_eligible, pair, start_time = (
-            self._specification.allows_standby_epoch,
-            self.standby_epoch,
-            time.perf_counter(),
-        )
-        if not is_eligible.any():
-            return None
-        clusters = self.find_clusters(slots)
-        capacities = self._subtract_standbys(clusters, np.where(is_eligible, UNASSIGNED, self._warm_standbys))
-        time_limit = self._settings.solve_time_limit_s * np.clip(len(slots) / PAIR_OPERATORS_PER_TIME_LIMIT, 1, 4)
-        gateways = list_planned_shards(self._base, self._specification, self._settings) if self._base else ()
-        deadlines = create_deadlines(self._specification, self.graphs, self._measurements.round_trip)
-        search = partial(
-            improve_pair, time_limit=float(time_limit), seed=seed, stop=stop, gateways=gateways, deadlines=deadlines
-        )
-        if (found := pair.search_pair(slots, capacities, self._compute_move_weights(), search)) is None:
+        pair, start_time = self.standby_epoch, time.perf_counter()
+        if (found := self._search_pair(slots, seed, stop)) is None:
             return None
         clusters, new_slots = found
         if new_slots is None:
@@ -225,6 +212,22 @@ class Allocator:
         pair.request_standbys(new_slots, self.replicas.slots)
         loss, seconds = compute_expected_loss(self.problem, clusters), time.perf_counter() - start_time
         return planner.Solution(clusters, loss, None, seconds, copy_clusters=pair.copy_clusters), new_slots
+
+    def extend_copies(self, seed: int, stop: NDArray[np.uint8]) -> Allocation | None:
+        """Return the running primaries with the copies of one step of `StepSearch`, or None if none is worthwhile.
+
+        The copy of an operator with a state is its warm standby, which stays. The gain is checked on the allocation,
+        which may lack some copies, so that a sequence of steps ends.
+        """
+        assert self._base is not None
+        self.standby_epoch.adopt_state_copies(self.find_clusters(self.replicas.slots[STANDBY]), self.replicas.is_warm)
+        if self._search_pair(self._slots, seed, stop, ~self._specification.is_aggregate) is None:
+            return None
+        allocation = self.assign_replicas(self._slots)
+        if allocation.secondary_slots is None or not np.array_equal(allocation.slots[PRIMARY], self._slots):
+            return None
+        pair = self.find_clusters(np.stack([self._slots, allocation.secondary_slots]))
+        return allocation if is_protection_better(self.problem, self._base.pair, pair) else None
 
     def assign_slots(self, clusters: IntArray) -> IntArray:
         """Give each operator a worker of its cluster. One that fits no machine there may get another, or none."""
@@ -300,6 +303,26 @@ class Allocator:
         learners = np.where(learners == standbys, UNASSIGNED, learners)
         return Allocation(np.array([slots, standbys, learners]), is_warm, secondary_slots)
 
+    def _search_pair(
+        self, slots: IntArray, seed: int, stop: NDArray[np.uint8], is_fixed: BoolArray | None = None
+    ) -> tuple[IntArray, IntArray | None] | None:
+        """See `StandbyEpochPlanner.search_pair` and `improve_pair`."""
+        if not (is_eligible := self._specification.allows_standby_epoch).any():
+            return None
+        clusters = self.find_clusters(slots)
+        capacities = self._subtract_standbys(clusters, np.where(is_eligible, UNASSIGNED, self._warm_standbys))
+        time_limit = self._settings.solve_time_limit_s * np.clip(len(slots) / PAIR_OPERATORS_PER_TIME_LIMIT, 1, 4)
+        search = partial(
+            improve_pair,
+            time_limit=float(time_limit),
+            seed=seed,
+            stop=stop,
+            gateways=list_planned_shards(self._base, self._specification, self._settings) if self._base else (),
+            deadlines=create_deadlines(self._specification, self.graphs, self._measurements.round_trip),
+            is_fixed=is_fixed,
+        )
+        return self.standby_epoch.search_pair(slots, capacities, self._compute_move_weights(), search)
+
     def _subtract_standbys(self, clusters: IntArray, warm_standbys: IntArray) -> IntArray:
         """Return the live capacities less `warm_standbys`, unless the primaries `clusters` need that capacity."""
         capacities = subtract_standbys(self.problem, clusters, self._capacities, warm_standbys)
@@ -364,13 +387,13 @@ class Allocator:
     ) -> IntArray:
         """Add the missing standbys, and move those that a better worker can take.
 
-        A standby moves through the operator's learner. Where the primary needs that, or the pipeline has a standby
-        epoch, only a standby that would fail with the primary is replaced.
+        A standby moves through the operator's learner. Where the primary needs that, or the standby is warm and its
+        pipeline has a standby epoch, only a standby that would fail with the primary is replaced.
         """
         needs_learner = (slots != self._slots) & (slots != self.replicas.slots[STANDBY]) & (slots != UNASSIGNED)
         is_movable = np.zeros(len(slots), np.bool_)
         if not (self._change.failed or self._change.joined):
-            is_bound = needs_learner | self.standby_epoch.find_planned()
+            is_bound = needs_learner | (self.standby_epoch.find_planned() & self.replicas.is_warm)
             is_movable = (~is_bound | (self._count_shared_risks(slots, kept) > 0)) & ~self._was_shed
         return free_capacity.choose_standbys(kept, start_seconds, is_movable)
 

@@ -141,6 +141,14 @@ class Proposal:
         self._record_slots(self._slots)
         return self.previous_clusters if confirms_term or self.changes_replicas() else None
 
+    def extend_copies(self, stop: NDArray[np.uint8]) -> IntArray | None:
+        """Return `previous_clusters` with a better standby epoch, or None. See `Allocator.extend_copies`."""
+        assert self._base is not None
+        if not self._settings.repair or (found := self._allocator.extend_copies(self._base.epoch.number, stop)) is None:
+            return None
+        self._replica_slots[self._record_slots(self._slots).tobytes()] = found
+        return self.previous_clusters
+
     def changes_replicas(self) -> bool:
         """Return whether the epoch of `previous_clusters` has other replicas or staged pipelines than the base."""
         assert self._base is not None

@@ -55,6 +55,11 @@ class StandbyEpochPlanner:
         self.copy_clusters = np.where(self._specification.allows_standby_epoch, clusters, UNASSIGNED)
         self._is_copied = self.copy_clusters != UNASSIGNED
 
+    def adopt_state_copies(self, standby_clusters: IntArray, is_warm: BoolArray) -> None:
+        """Plan each warm standby as its operator's copy."""
+        is_adopted = is_warm & ~self._specification.is_aggregate & (standby_clusters != UNASSIGNED)
+        self.adopt_copies(np.where(is_adopted, standby_clusters, self.copy_clusters))
+
     def search_pair(
         self,
         slots: IntArray,

@@ -1,6 +1,7 @@
 """Anneals a pair for fixed `sides`. Capacities and the worst case are the constraints of an augmented Lagrangian."""
 
 import time
+from collections.abc import Callable
 
 import numpy as np
 
@@ -151,14 +152,21 @@ class PairAnnealer:
                 np.add.at(self._rows.levels, rows, graph.operator_weights[:, 1] * is_exposed)
                 np.add.at(self._rows.levels, rows[ends], graph.edge_weights[:, 1] * is_inside / -2)
 
-    def anneal(self, sweep_count: int, budget: Budget) -> None:
-        """Cool within `sweep_count` sweeps or `budget`, whichever ends first. Small overloads remain."""
+    def anneal(
+        self, sweep_count: int, budget: Budget, compute_move_prices: Callable[[IntArray], FloatArray] | None = None
+    ) -> None:
+        """Cool within `sweep_count` sweeps or `budget`, whichever ends first. Small overloads remain.
+
+        `compute_move_prices` takes the pair before each sweep, and replaces the objective's `move_prices`.
+        """
         start, duration = time.perf_counter(), budget.get_remaining_seconds()
         for sweep in range(sweep_count):
             if budget.is_exhausted():
                 break
             progress = max((sweep + 1) / sweep_count, (time.perf_counter() - start) / duration)
             self._set_penalties(progress)
+            if compute_move_prices is not None:
+                self._prices = self._prices._replace(moves=compute_move_prices(self.get_pair()))
             for rows, step in ((self._loads, _LOAD_STEP), (self._losses, _LOSS_STEP)):
                 slopes = rows.multipliers + rows.penalties * (rows.levels - rows.limits)
                 rows.multipliers[:] += step * (np.maximum(slopes, 0.0) - rows.multipliers)

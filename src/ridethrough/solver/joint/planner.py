@@ -24,6 +24,7 @@ from ridethrough.solver.joint.scoring import (
     tabulate_members,
 )
 from ridethrough.solver.joint.search import PairSearch
+from ridethrough.solver.joint.steps import StepSearch
 from ridethrough.solver.objective import compute_pipeline_losses
 from ridethrough.solver.problem import SHED, Problem
 from ridethrough.solver.search.budget import Budget
@@ -96,11 +97,13 @@ def improve_pair(
     stop: NDArray[np.uint8] | None = None,
     gateways: Sequence[GatewayShard] = (),
     deadlines: Deadlines | None = None,
+    is_fixed: BoolArray | None = None,
 ) -> EpochPair | None:
     """Return a pair with copies that is clearly better than the valid `start`, or None. It computes no bound.
 
     A pipeline that allows no standby epoch stays where it is. With `is_running`, moves have a price. Another thread
     preempts the search by setting `stop[0]`. A failure that takes all `gateways` of some sources gets less of the rest.
+    With `is_fixed`, the result is one step of `StepSearch`, which moves no copy of those operators.
     """
     budget = Budget(time.perf_counter() + time_limit, np.zeros(1, np.uint8) if stop is None else stop)
     if not (is_placed := start.clusters[PRIMARY] != SHED).any():
@@ -110,7 +113,7 @@ def improve_pair(
     weights = np.eye(len(problem.graphs)) if gateways else ()
     losses = [GatewayLosses(problem.inventory, gateways, row).compute_cut_shares(outages) for row in weights]
     objective = PairObjective(problem, capacities, is_placed, deadlines, previous, np.array(losses) if losses else None)
-    search = PairSearch(objective, start, seed)
+    search = PairSearch(objective, start, seed) if is_fixed is None else StepSearch(objective, start, seed, is_fixed)
     initial = search.best.cost
     search.run(budget)
     pair, cost = search.best.pair, search.best.cost

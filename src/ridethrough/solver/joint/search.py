@@ -31,7 +31,7 @@ _SCREENING_RUN_RANGE = (3, 16)
 _SCREENING_OPERATOR_LIMIT = 6000  # runs times operators, within that range
 _SCREENING_SWEEP_COUNT = 60
 _SWEEPS_PER_OPERATOR = 10  # the most that the long run makes, so that a small problem ends early
-_ANNEALING_SHARE = 0.85  # of a run's time; the rest is for the quench and the packing
+ANNEALING_SHARE = 0.85  # of a run's time; the rest is for the quench and the packing
 _PACKING_ATTEMPT_COUNT = 4
 
 
@@ -89,7 +89,7 @@ class PairSearch:
         if budget.is_exhausted():
             return self.best
         self._annealer.reset(start, sides)
-        self._annealer.anneal(sweep_count, budget.take_share(_ANNEALING_SHARE))
+        self._annealer.anneal(sweep_count, budget.take_share(ANNEALING_SHARE))
         candidates = [] if budget.stop[0] else [self._score_pair(pair, sides) for pair in self._pack_pairs(budget)]
         candidate = min(candidates, key=lambda candidate: candidate.cost, default=self.best)
         self.best = min(self.best, candidate, key=lambda candidate: candidate.cost)
