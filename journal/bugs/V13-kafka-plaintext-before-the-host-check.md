@@ -9,18 +9,23 @@ in 10 s sent 188 unencrypted requests there, 63 of them with a topic's name.
 
 **Failed attempt:** A check with one short-lived librdkafka client still sent 69 requests.
 
-**Fix:** Before it creates a client, the gateway sends one Metadata request over a plain socket to the configured broker. The
-same run then sent nothing to the other address.
+**First fix, since deleted:** One Metadata request over a plain socket before any client was created, and a monitor that restarted the
+clients when a leader had a new host. The monitor asked twice a second, so a running client could reach such a leader first.
 
-Running clients also followed a leader that was advertised later, for good. The topic's monitor now restarts them, and so the check.
+**Fix:** Only librdkafka's `connect_cb` or `resolve_cb` can refuse a connection before its first byte (`rd_kafka_transport_connect`).
+The Python package 2.16 sets neither. `connectors/kafka/local_plugin.py` sets `connect_cb` from a plugin, which every client loads
+through `plugin.library.paths` while plaintext is only a default. It is built in 12 ms, once per process.
 
-**Limit:** The monitor asks twice a second, so a client can reach such a leader first.
+| Choice | Alternative | Reason |
+|---|---|---|
+| An ELF file in memory, whose one absolute symbol is a ctypes function | A C extension | The package installs without a compiler |
+| The same | `rd_kafka_conf()` of a running client | Its handle is in a private structure of the Python package, and the configuration is `const` |
+| A callback in LLVM IR | A Python callback | librdkafka holds the broker's lock during the call, and Python threads take that lock while they hold the GIL |
+| Bind the socket to the destination's address | A list of the local addresses | The kernel's answer is current, and the callback needs no shared state |
+
+If the plugin cannot be loaded, no client is created, and the error says to set `security.protocol`.
 
 **Tests:**
 
-- `tests/gateway/connectors/kafka/test_log_faults.py::test_no_client_is_created_while_a_broker_advertises_a_remote_host`
-- `tests/gateway/connectors/kafka/test_log_faults.py::test_running_clients_stop_when_a_leader_advertises_an_unchecked_host`
-
-**Why the limit remains:** Only librdkafka's `connect_cb` or `resolve_cb` could refuse a connection before its first byte. The Python
-client 2.16 sets neither, and the library has no property for a bind address or a list of hosts. A plugin could set them, but needs a compiled
-shared object. Writing the callback into a running client through ctypes would depend on the layout of private structures. Neither was built.
+- `tests/gateway/connectors/kafka/test_local_plugin.py`
+- `tests/gateway/connectors/kafka/test_log_faults.py::test_a_broker_that_advertises_a_remote_host_blocks_inputs_and_outputs_with_the_remedy`

@@ -307,16 +307,8 @@ async def test_a_sink_that_read_its_topic_without_a_result_repeats_no_older_wind
     assert [message.value() for message in kafka.read_messages("idle")] == [result.data for result in results]
 
 
-async def test_no_client_is_created_while_a_broker_advertises_a_remote_host(kafka, monkeypatch):
-    def record_client(properties):
-        bootstrap_servers.append(properties["bootstrap.servers"])
-
-    bootstrap_servers, checked_hosts = [], []
-    monkeypatch.setattr(
-        "ridethrough.gateway.connectors.kafka.clients._is_local_host", checked_hosts.append
-    )  # returns None
-    for name in ("clients.Consumer", "clients.Producer", "topics.AdminClient"):
-        monkeypatch.setattr(f"ridethrough.gateway.connectors.kafka.{name}", record_client)
+async def test_a_broker_that_advertises_a_remote_host_blocks_inputs_and_outputs_with_the_remedy(kafka, monkeypatch):
+    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.clients._is_local_host", lambda _: False)
     properties = build_properties(KafkaConfig(brokers=tuple(kafka.addresses)), False, GatewayMetrics())
     sink, pipeline = KafkaSink("remote", [("grid", "root")], properties, GatewayMetrics()), RecordingPipeline()
     sink.enqueue_result(create_window_result(HOUR_MS))
@@ -324,21 +316,6 @@ async def test_no_client_is_created_while_a_broker_advertises_a_remote_host(kafk
         await sink.write_results()
     async with run_adapter(create_reader("remote", pipeline, properties).run):
         await wait_until(lambda: "unavailable" in pipeline.problems.values())
-    assert not any(bootstrap_servers) and set(checked_hosts) == {"127.0.0.1"}
-
-
-async def test_running_clients_stop_when_a_leader_advertises_an_unchecked_host(kafka, monkeypatch):
-    """The check answers as if the brokers had had another host at the start."""
-    kafka.create_topic("moved")
-    monkeypatch.setattr("ridethrough.gateway.connectors.kafka.clients.fetch_advertised_hosts", lambda *_: {"127.0.0.2"})
-    properties = build_properties(KafkaConfig(brokers=tuple(kafka.addresses)), False, GatewayMetrics())
-    sink = KafkaSink("moved", [("grid", "root")], properties, GatewayMetrics())
-    sink.enqueue_result(create_window_result(time.time_ns() // 10**6))
-    with pytest.raises(RidethroughError, match="advertises a new host"):
-        await asyncio.wait_for(sink.write_results(), TIMEOUT_S)
-    with pytest.raises(ExceptionGroup) as raised:
-        await asyncio.wait_for(create_reader("moved", RecordingPipeline(), properties).run(), TIMEOUT_S)
-    assert raised.group_contains(RidethroughError, match="advertises a new host")
 
 
 def count_free_thread_keys():

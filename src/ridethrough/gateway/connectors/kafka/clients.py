@@ -11,7 +11,7 @@ import psutil
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
 
 from ridethrough.gateway.config import MEBIBYTE, KafkaConfig
-from ridethrough.gateway.connectors.kafka.bootstrap import fetch_advertised_hosts
+from ridethrough.gateway.connectors.kafka.local_plugin import REFUSAL_TEXT, create_plugin
 from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.config import split_address
 from ridethrough.model.errors import InvalidInputError
@@ -23,6 +23,7 @@ PROTOCOL = "kafka"
 REQUEST_TIMEOUT_S = 2.0
 METADATA_INTERVAL_S = 1.0
 MAX_FETCH_BYTES = 8 * MEBIBYTE  # of a partition; each response ends with a partial batch, which is fetched again
+_REMOTE_HOST_REMEDY = "set security.protocol in kafka.properties"
 
 
 def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: GatewayMetrics) -> dict[str, Any]:
@@ -30,13 +31,14 @@ def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: Gatewa
 
     def handle_error(error: KafkaError) -> None:
         metrics.errors.labels(PROTOCOL).inc()
-        logger.warning("Kafka client error", extra={"error": error.str()})
+        remedy = {"remedy": _REMOTE_HOST_REMEDY} if is_confined and REFUSAL_TEXT in error.str() else {}
+        logger.warning("Kafka client error", extra={"error": error.str(), **remedy})
 
-    # Without this property, librdkafka uses plaintext, which `check_advertised_hosts` confines to this host.
-    protocol = {"security.protocol": "plaintext" if allow_plaintext else "ssl"}
-    if not allow_plaintext and all(is_loopback(split_address(broker)[0]) for broker in config.brokers):
-        protocol = {}
-    return {
+    is_confined = not (allow_plaintext or "security.protocol" in config.properties) and all(
+        is_loopback(split_address(broker)[0]) for broker in config.brokers
+    )
+    protocol = {} if is_confined else {"security.protocol": "plaintext" if allow_plaintext else "ssl"}
+    properties = {
         "bootstrap.servers": ",".join(config.brokers),
         "client.id": "ridethrough-gateway",
         **protocol,
@@ -50,6 +52,10 @@ def build_properties(config: KafkaConfig, allow_plaintext: bool, metrics: Gatewa
         "error_cb": handle_error,
         "logger": logger,
     }
+    if is_confined:  # without `security.protocol`, librdkafka uses plaintext
+        own_paths = properties.get("plugin.library.paths")
+        properties["plugin.library.paths"] = f"{own_paths};{create_plugin()}" if own_paths else create_plugin()
+    return properties
 
 
 def create_consumer(properties: dict[str, Any], checks_crcs: bool = True) -> Consumer:
@@ -98,29 +104,13 @@ def _is_local_host(host: str) -> bool:
     return not remote
 
 
-def _check_hosts(hosts: set[str]) -> None:
-    for host in hosts:
-        if not _is_local_host(host):
-            reason = f"a broker advertises the remote host {host!r}; set security.protocol in kafka.properties"
-            raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
-
-
-def check_advertised_hosts(properties: dict[str, Any]) -> set[str] | None:
-    """Return the brokers' hosts, or None if `security.protocol` permits any. Raise KafkaException for a remote one.
-
-    Blocks. Call it before creating a client: each one sends requests of its own to the brokers that it learns of.
-    """
-    if "security.protocol" in properties:
-        return None
-    _check_hosts(hosts := fetch_advertised_hosts(properties["bootstrap.servers"], REQUEST_TIMEOUT_S))
-    return hosts
-
-
 def list_partitions(consumer: Consumer, topic: str, properties: dict[str, Any]) -> dict[int, int]:
     """Return the broker that leads each partition, or -1. Blocks, and raises KafkaException."""
     cluster = consumer.list_topics(topic, REQUEST_TIMEOUT_S)
-    if "security.protocol" not in properties:
-        _check_hosts({str(entry.host) for entry in cluster.brokers.values()})
+    for entry in () if "security.protocol" in properties else cluster.brokers.values():
+        if not _is_local_host(str(entry.host)):  # the plugin refuses the connection; this error names the cause
+            reason = f"a broker advertises the remote host {entry.host!r}; {_REMOTE_HOST_REMEDY}"
+            raise KafkaException(KafkaError(KafkaError._INVALID_ARG, reason))
     metadata = cluster.topics[topic]
     if metadata.error is not None:
         raise KafkaException(metadata.error)

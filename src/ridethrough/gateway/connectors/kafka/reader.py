@@ -7,15 +7,14 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
-from confluent_kafka import KafkaException, Message
+from confluent_kafka import Message
 from msgspec.structs import replace
 
 from ridethrough.gateway.connectors.kafka.binding import Instant
-from ridethrough.gateway.connectors.kafka.clients import METADATA_INTERVAL_S, check_advertised_hosts
 from ridethrough.gateway.connectors.kafka.consumer import PartitionConsumer
 from ridethrough.gateway.connectors.kafka.feed import DecodedMessages, PipelineFeed
 from ridethrough.gateway.connectors.kafka.feeds import FeedSet
-from ridethrough.gateway.connectors.kafka.health import WHOLE_TOPIC, PartitionHealth
+from ridethrough.gateway.connectors.kafka.health import PartitionHealth
 from ridethrough.gateway.connectors.kafka.messages import Converter, convert_messages, sort_messages, split_messages
 from ridethrough.gateway.connectors.kafka.positions import PositionFinder
 from ridethrough.gateway.connectors.kafka.probes import HighWatermarkProbe
@@ -149,14 +148,13 @@ class _Session:
     async def read_topic(self) -> None:
         executor, closers = ThreadPoolExecutor(_MAX_THREAD_COUNT), []
         try:
-            hosts = await self._wait_for_local_hosts()
             parts = self._topic, self._properties, self.feeds, self._health, executor
             self._consumer = PartitionConsumer(*parts)
             closers.append(self._consumer.take_closers)
             self._finder = PositionFinder(*parts, self._consumer)
             closers.append(self._finder.take_closers)
             self._probe = HighWatermarkProbe(self._topic, self._properties, executor, self.tracker.progress)
-            monitor = TopicMonitor(self._topic, self._properties, hosts)
+            monitor = TopicMonitor(self._topic, self._properties)
             closers += [self._probe.take_closers, lambda: [monitor.close]]
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._finder.discover_partitions())
@@ -169,21 +167,11 @@ class _Session:
             await asyncio.to_thread(executor.shutdown)
             await asyncio.gather(*(asyncio.to_thread(close) for take_closers in closers for close in take_closers()))
 
-    async def _wait_for_local_hosts(self) -> set[str] | None:
-        while True:
-            try:
-                return await asyncio.to_thread(check_advertised_hosts, self._properties)
-            except KafkaException as error:
-                self._health.report_error([WHOLE_TOPIC], error.args[0])
-                await asyncio.sleep(METADATA_INTERVAL_S)
-
     def _check_topic(self, monitor: TopicMonitor) -> None:
         if monitor.detect_recreation():
             for partition in self._consumer.cursors:
                 self.feeds.record_gap(partition, self.feeds.read_time_ns())
             raise RidethroughError(f"Kafka topic {self._topic} was deleted and created again")
-        if monitor.has_unchecked_leader:
-            raise RidethroughError(f"a leader of Kafka topic {self._topic} advertises a new host")
 
     async def _read_messages(self) -> None:
         messages = await self._consumer.poll_messages(2 * self.feeds.get_tightest_schedule().batching_delay)

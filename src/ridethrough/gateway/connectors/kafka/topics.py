@@ -1,4 +1,4 @@
-"""Notices that a topic has been deleted and created again, or that a broker on an unchecked host leads it.
+"""Notices that a topic has been deleted and created again.
 
 librdkafka keeps the old topic's leader epochs and ignores the new, lower ones, so only a new client can use the topic.
 """
@@ -16,10 +16,7 @@ _REQUEST_INTERVAL_S = 0.5
 
 
 class TopicMonitor:
-    def __init__(self, topic: str, properties: dict[str, Any], checked_hosts: set[str] | None) -> None:
-        """`checked_hosts` is the result of `check_advertised_hosts`."""
-        self.has_unchecked_leader = False  # updated by `detect_recreation`; the clients must then be replaced
-        self._checked_hosts = checked_hosts
+    def __init__(self, topic: str, properties: dict[str, Any]) -> None:
         self._topic = topic
         self._clients = [AdminClient(properties)]
         self._topic_ids: set[str] = set()
@@ -31,10 +28,6 @@ class TopicMonitor:
         if self._description.done():
             if self._description.exception() is None:
                 self._topic_ids.add(str(self._description.result().topic_id))
-                if self._checked_hosts is not None:
-                    leaders = filter(None, (partition.leader for partition in self._description.result().partitions))
-                    hosts = {leader.host for leader in leaders if leader.host}
-                    self.has_unchecked_leader |= not hosts <= self._checked_hosts
             if time.monotonic() >= self._request_time + _REQUEST_INTERVAL_S:
                 self._request_description()
         return len(self._topic_ids) > 1

@@ -18,7 +18,6 @@ from ridethrough.gateway.config import MEBIBYTE
 from ridethrough.gateway.connectors.kafka.clients import (
     PROTOCOL,
     REQUEST_TIMEOUT_S,
-    check_advertised_hosts,
     check_properties,
     create_consumer,
     create_producer,
@@ -150,7 +149,7 @@ class KafkaSink:
         if self._next_settings is not None:
             (self._properties, self._transactional_id), self._next_settings = self._next_settings, None
         try:
-            await self._run_producer(await asyncio.to_thread(check_advertised_hosts, self._properties))
+            await self._run_producer()
         except (KafkaException, SystemError) as error:  # the library wraps a fatal error that precedes a callback
             raise RidethroughError(f"cannot write Kafka topic {self._topic}: {error.__cause__ or error}") from None
 
@@ -167,11 +166,9 @@ class KafkaSink:
             return self._properties
         return transactions.build_producer_properties(self._transactional_id, self._topic) | self._properties
 
-    async def _run_producer(self, checked_hosts: set[str] | None) -> None:
-        producer, monitor = (
-            create_producer(self._build_producer_properties()),
-            TopicMonitor(self._topic, self._properties, checked_hosts),
-        )
+    async def _run_producer(self) -> None:
+        producer = create_producer(self._build_producer_properties())
+        monitor = TopicMonitor(self._topic, self._properties)
         try:
             if self._transactional_id:
                 await asyncio.to_thread(transactions.fence_predecessor, producer)
@@ -232,8 +229,6 @@ class KafkaSink:
             self._delete_backlog()
             if monitor.detect_recreation():
                 self._failure = "it was deleted and created again"
-            elif monitor.has_unchecked_leader:
-                self._failure = "its leader advertises a new host"
             if (key := next(iter(self._pending), None)) != oldest_key or time.monotonic() >= report_time:
                 if key is not None and key == oldest_key:
                     self._save_backlog(self._pending)
