@@ -11,7 +11,7 @@ Waiting for every partition would be right, but would make one broker's outage c
 ## Design
 
 `connectors/kafka/binding.py` holds back each row that could seal a window, until the partitions that may have readings of that window
-have been read up to the row's arrival. `progress.py` proves that. Neither performs I/O. [docs/kafka.md](../docs/kafka.md#partitions)
+have been read up to the row's arrival. `progress.py` proves that. Neither performs I/O. Its docstring
 lists which partitions a row waits for.
 
 | Choice | Alternative | Reason |
@@ -42,23 +42,39 @@ ended 60 ms after the wait began, so it looked like no outage. A partition that 
 
 ## What cannot be known
 
-**A bound source's first reading in another, stalled partition.** Nothing that the gateway has read distinguishes that from a source that
-skipped a reading. Three things narrow it:
+**A source's first reading in another, stalled partition.** Nothing that the gateway has read distinguishes that from a source that
+skipped a reading. The first design let every bound source ignore the partitions outside its group, unless its window had fewer readings than
+usual for a declared `rate`. A source without a rate could then be covered without that reading. A sticky partitioner makes this ordinary: it
+keeps a slow sender on one partition for many windows, and then picks another.
 
-1. A source is bound only after every responsive partition has been read past its first sealing row. One that is split by then waits for stalled ones too.
-2. With a declared `rate`, a window with fewer readings than usual waits for all partitions. So one absent reading of 50 is enough.
-   "Usual" starts at the declared count, halves its distance to each lower count that all partitions have confirmed, and rises by 1/64.
-   A fixed count would make a source with jitter wait in every other window, and uncover a slow one during any broker's outage.
-3. The sealer does not seal a regular source whose timestamps jump over a window's end.
+So a window now ignores other partitions only on evidence about its sender:
 
-It remains for a source without a rate; `test_only_a_declared_rate_reveals_a_first_reading_in_another_stalled_partition` shows both
-outcomes. An observed rate was not used for those: an irregular source would lose many windows whenever an unrelated broker is down.
+| The source | Evidence | Otherwise |
+|---|---|---|
+| Every message of its partition has a key, and that partition is alone in its group | A partitioner maps a key to one partition. If the key moves, the row that seals the window arrives in the new partition, which merges the groups | |
+| It has a `rate` | The window has the declared count, and as many readings as any earlier one | It waits for all partitions |
+| Neither | None | It waits for all partitions, and for a listing of them |
+
+With a key and a rate, a window with fewer readings than usual still waits for all. "Usual" starts at the declared count, halves its distance to each
+lower count, and rises by 1/64, so a slow source is not uncovered by an unrelated broker's outage.
+
+| Rejected | Reason |
+|---|---|
+| Every source without a rate waits for all | One broker's outage would uncover every such source of a keyed topic |
+| An observed rate | It says nothing about an irregular source's next window |
+| A key's flag for each source | It costs a write for each reading. One for each partition errs only towards waiting |
+
+The cost falls on a sender that picks partitions by number, with no key and no rate: any broker's outage now uncovers its sources. Any key restores that.
+With the three new rules removed, 12 cases of `test_binding.py`, `test_tracker.py` and `test_feed.py` fail.
+
+What remains is a sender that contradicts the evidence during a stall. It uses a second key for a source for the first time, and returns to the first
+within the window; or its first reading in a new partition is also beyond the source's rate and every earlier count.
 
 **A sender that cannot reach one partition, while the gateway can.** That partition looks idle. Its readings are acknowledged only after
 the seal, and are counted as `late`. Refusing to cover a short window while a partition of its group is idle would close this for sources
 with a rate, but would uncover a slow source behind a sticky partitioner without any fault. `min_completeness` leaves that choice to the user.
 
-A partition that had been added less than a second earlier used to be a third case. It remains only for a source without a rate: a short window now also waits for a new listing of the partitions.
+A partition that had been added less than a second earlier used to be a third case. Waiting for all partitions now includes a new listing.
 
 ## Cost
 

@@ -72,8 +72,6 @@ mappings exist once. They were tested with the registry client's serializers and
 
 ## Limits
 
-- A bound source without a `rate` can be sealed before the news of its first reading in another shard arrives. While the two shards'
-  owners cannot hear each other even through a worker, that lasts: the first keeps covering it from its own partition. A `rate` excludes both.
 - Until the last split, 330 s after partitions were added, one pair of gateways may read the whole topic. Keys that move later, or for
   another reason, leave the groups merged until partitions are added again or all owners restart together.
 - Each owner sends its table of sources to each other owner, so the start of `n` gateways moves `n²` tables.

@@ -206,7 +206,7 @@ async def _send_kafka(model, traffic, sender_index, addresses, _):
 
     def produce_tick(bodies, watermark):
         for body in bodies:
-            producer.produce(KAFKA_TOPIC, body, partition=sender_index)
+            producer.produce(KAFKA_TOPIC, body, str(sender_index), sender_index)
         if watermark is not None:
             producer.produce(KAFKA_TOPIC, watermark, partition=sender_index, headers={"type": "watermark"})
         producer.poll(0)

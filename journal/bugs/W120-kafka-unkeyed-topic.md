@@ -8,6 +8,10 @@
 
 **Fix:** Sources are bound to partitions, and what could seal a window waits for the others. [kafka-binding.md](../kafka-binding.md) has the design and its limits.
 
+**Second symptom:** A source without a `rate` was still truncated when it used a stalled or new partition for the first time.
+
+**Second fix:** A source waits for all partitions, unless its messages have a key or its window has the declared count.
+
 **Tests:**
 
 - `tests/gateway/connectors/kafka/test_binding.py`

@@ -55,7 +55,7 @@ class KafkaSender:
                     rows = (partitions == partition).nonzero()[0]
                     for start in range(0, len(rows), _MAX_MESSAGE_READINGS):
                         part = _select_rows(batch, rows[start : start + _MAX_MESSAGE_READINGS])
-                        self._produce(encoder.encode_batches([part]), partition=partition)
+                        self._produce(encoder.encode_batches([part]), str(partition), partition)
             self._producer.poll(0)
         return outcome
 

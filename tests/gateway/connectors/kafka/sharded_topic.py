@@ -89,7 +89,7 @@ class Gateway:
             self.tracker.add_watermark("grid", partition, time_ns, sources, now_ns)
         else:
             readings = Readings(sources, sources * 0, np.full(len(sources), time_ns), np.ones(len(sources)))
-            self.binding.add_readings(partition, readings, now_ns)
+            self.binding.add_readings(partition, readings, now_ns, self.topic.is_keyed)
             self.read_count += len(sources)
 
     def release_rows(self, now_ms):
@@ -122,7 +122,19 @@ class ShardedTopic:
     `route_watermark(window)` returns the partition of a watermark for all sources, or None.
     """
 
-    def __init__(self, generator, route, window_count, *, faults=(), declared_count=0, route_watermark=None, **counts):
+    def __init__(
+        self,
+        generator,
+        route,
+        window_count,
+        *,
+        faults=(),
+        declared_count=0,
+        route_watermark=None,
+        is_keyed=False,
+        **counts,
+    ):
+        self.is_keyed = is_keyed
         self.generator, self.route, self.route_watermark = generator, route, route_watermark
         self.faults, self.declared_count, self.window_count = faults, declared_count, window_count
         self.source_count, self.replica_count = counts.get("sources", 8), counts.get("replicas", 2)

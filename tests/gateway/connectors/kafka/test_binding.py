@@ -35,7 +35,18 @@ class Broker:
 class Topic:
     """`route(source, time_ms)` returns a reading's partition. `watermark_sources` also send watermarks."""
 
-    def __init__(self, generator, source_count, route, pauses=(), declared_count=0, watermark_sources=(), start_ms=0):
+    def __init__(
+        self,
+        generator,
+        source_count,
+        route,
+        pauses=(),
+        declared_count=0,
+        watermark_sources=(),
+        start_ms=0,
+        keyed_sources=(),
+    ):
+        self.keyed_sources = keyed_sources
         self.generator, self.source_count, self.route = generator, source_count, route
         self.watermark_sources, self.start_ms = watermark_sources, START_MS + start_ms  # of the reader
         self.lags_ms = [generator.choice([0, 0, 200]) for _ in range(source_count)]
@@ -87,7 +98,7 @@ class Topic:
                 self.binding.add_watermark(partition, time_ms * MS, sources, now_ms * MS)
             else:
                 readings = Readings(sources, sources * 0, np.array([time_ms * MS]), np.ones(1))
-                self.binding.add_readings(partition, readings, now_ms * MS)
+                self.binding.add_readings(partition, readings, now_ms * MS, source in self.keyed_sources)
         self.seal_windows(now_ms)
         for partition in self.progress.list_unreached_partitions():
             self.progress.record_position(partition, self.brokers[partition].position, now_ms * MS)
@@ -138,23 +149,28 @@ def test_no_covered_window_is_truncated_and_without_a_pause_every_window_is_cove
     starts_ms = [generator.randrange(4000, 10_000) for _ in range(seed % 3)]
     pauses = [(generator.choice([1, 2, 3]), start, start + generator.choice([150, 600, 2500])) for start in starts_ms]
     start_ms = generator.choice([0, 1200])  # the later reader replays the first window
-    topic = Topic(generator, 4, route, pauses, generator.choice([0, 10]), {generator.randrange(8)}, start_ms)
+    declared_count = generator.choice([0, 10])
+    topic = Topic(generator, 4, route, pauses, declared_count, {generator.randrange(8)}, start_ms, {0})
     assert not topic.list_truncated()
-    is_unaffected = all(partition not in used for partition, *_ in pauses)
+    is_unaffected = all(declared_count and partition not in used for partition, *_ in pauses)
     assert topic.list_covered() >= list_windows(range(4) if is_unaffected else [0])
     assert {key: sorted(times) for key, times in topic.released.items() if times} == {
         key: sorted(times) for key, times in topic.sent.items() if times
     }
 
 
-def test_a_keyed_source_is_not_delayed_once_it_is_bound():
-    topic = Topic(random.Random(1), 1, lambda *_: 0, declared_count=10)
+@pytest.mark.parametrize("declared_count", [0, 10])
+def test_a_keyed_source_is_not_delayed_once_it_is_bound(declared_count):
+    topic = Topic(random.Random(1), 1, lambda *_: 0, declared_count=declared_count, keyed_sources={0})
     assert max(topic.seals[0, window][0] for window in range(1, WINDOW_COUNT)) <= topic.lags_ms[0] + LATENESS_MS + 80
     assert not topic.binding.list_awaited_partitions()
 
 
-def test_a_new_keyed_source_is_covered_although_another_partition_never_answers():
-    topic = Topic(random.Random(1), 1, lambda *_: 0, [(1, 0, 10**6)], declared_count=10)
+@pytest.mark.parametrize(("declared_count", "keyed_sources"), [(10, ()), (10, {0}), (0, {0})])
+def test_a_new_source_with_a_key_or_a_rate_is_covered_although_another_partition_never_answers(
+    declared_count, keyed_sources
+):
+    topic = Topic(random.Random(1), 1, lambda *_: 0, [(1, 0, 10**6)], declared_count, keyed_sources=keyed_sources)
     assert topic.list_covered() >= list_windows([0])
 
 
@@ -163,17 +179,35 @@ def test_a_new_split_source_waits_for_a_partition_that_never_answers():
     assert topic.seals and not topic.list_covered()
 
 
-@pytest.mark.parametrize(("declared_count", "truncated"), [(10, set()), (0, {(0, 5)})])
-def test_only_a_declared_rate_reveals_a_first_reading_in_another_stalled_partition(declared_count, truncated):
-    topic = Topic(random.Random(1), 1, lambda _, time_ms: int(time_ms == 5500), [(1, 5000, 9000)], declared_count)
-    assert topic.list_truncated() == truncated
+@pytest.mark.parametrize("watermark_sources", [(), {0}])
+@pytest.mark.parametrize(
+    ("used_count", "declared_count", "keyed_sources"),
+    [(1, 0, ()), (1, 9, ()), (1, 10, ()), (1, 12, ()), (1, 10, {0}), (2, 0, ()), (2, 0, {0})],
+)
+def test_a_first_reading_in_another_stalled_partition_truncates_no_window(
+    used_count, declared_count, keyed_sources, watermark_sources
+):
+    """The source has used `used_count` partitions before. It sends 10 readings in each window."""
+
+    def route(_, time_ms):
+        return 3 if time_ms == 5500 else time_ms // INTERVAL_MS % used_count
+
+    topic = Topic(random.Random(1), 1, route, [(3, 5000, 9000)], declared_count, watermark_sources, 0, keyed_sources)
+    assert not topic.list_truncated() and topic.list_covered() >= {(0, 2), (0, 10)}
 
 
-def test_a_source_that_stays_below_its_rate_is_covered_and_stops_waiting_for_other_partitions():
+@pytest.mark.parametrize("stalled_partition", [0, 1])
+def test_a_moved_key_truncates_no_window_whichever_of_its_partitions_stalls(stalled_partition):
+    pauses = [(stalled_partition, 5200, 9000)]
+    topic = Topic(random.Random(1), 1, lambda _, time_ms: int(time_ms >= 5500), pauses, keyed_sources={0})
+    assert not topic.list_truncated() and topic.list_covered() >= {(0, 2), (0, 10)}
+
+
+def test_a_keyed_source_that_stays_below_its_rate_is_covered_and_stops_waiting_for_other_partitions():
     def route(_, time_ms):
         return None if time_ms % WINDOW_MS == 500 else 0
 
-    topic = Topic(random.Random(1), 1, route, [(1, 6000, 10**6)], declared_count=10)
+    topic = Topic(random.Random(1), 1, route, [(1, 6000, 10**6)], declared_count=10, keyed_sources={0})
     assert topic.list_covered() >= list_windows([0])
 
 

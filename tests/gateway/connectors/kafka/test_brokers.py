@@ -51,9 +51,9 @@ def configure_output(kafka, name):
     return KafkaConfig(brokers=tuple(kafka.addresses), outputs=(KafkaOutput(topic=name, pipeline=name, output="root"),))
 
 
-def send_readings(producer, topic, timestamp_ns, values, watermark_ns, partition=0):
+def send_readings(producer, topic, timestamp_ns, values, watermark_ns, partition=0, key="sender"):
     body = encode_json(make_rows(timestamp_ns, values))
-    producer.produce(topic, body, partition=partition, headers={"watermark_ns": str(watermark_ns)})
+    producer.produce(topic, body, key, partition, headers={"watermark_ns": str(watermark_ns)})
     assert producer.flush(TIMEOUT_S) == 0
 
 
@@ -81,16 +81,16 @@ async def test_kafka_messages_become_kafka_results_despite_duplicates_and_invali
         for index, offset_ns in itertools.product(range(3), (0, WINDOW_NS - 1)):
             time_ns = start_ns + index * WINDOW_NS + offset_ns
             for _ in range(2):
-                producer.produce("json", encode_json(make_rows(time_ns, {"a": 1, "b": 2})), partition=0)
+                producer.produce("json", encode_json(make_rows(time_ns, {"a": 1, "b": 2})), "ab", 0)
             for invalid in (
                 encode_json(make_rows(time_ns, {"c": 1000})) + b'{"source": "c",',
                 b'"timestamp_ns": %d, "value": 1}' % time_ns,
             ):
                 producer.produce("json", invalid, partition=2)
             producer.produce("json", None, partition=1)
-            producer.produce("json", encode_json(make_rows(time_ns, {"c": 4})).strip(), partition=1)
+            producer.produce("json", encode_json(make_rows(time_ns, {"c": 4})).strip(), "c", 1)
             headers = {"watermark_ns": str(time_ns + 1)}
-            producer.produce("arrow", encode_arrow(make_rows(time_ns, {"d": 8 << index})), partition=2, headers=headers)
+            producer.produce("arrow", encode_arrow(make_rows(time_ns, {"d": 8 << index})), "d", 2, headers=headers)
         for partition, sources in enumerate((["a", "b"], ["c"])):
             watermark = json.dumps({"timestamp_ns": start_ns + 3 * WINDOW_NS, "sources": sources})
             producer.produce("json", watermark, partition=partition, headers={"type": "watermark"})
@@ -128,9 +128,12 @@ async def test_a_dropped_message_is_a_gap_in_its_partition_s_group(cluster, kafk
 
 
 async def test_a_split_source_waits_for_a_paused_broker_but_not_for_an_idle_partition(cluster, private_kafka, tmp_path):
-    """The idle partition ends with an aborted message and a transaction marker, which no poll returns."""
-    await deploy_pipeline(cluster, replace(make_pipeline("split", "ab"), deadline_ms=30_000))
-    (kafka := private_kafka).create_topic("split", [[0], [1], [0]])
+    """The idle partition ends with an aborted message and a transaction marker, which no poll returns.
+
+    "c" has no key, and sends to the paused broker for the first time.
+    """
+    await deploy_pipeline(cluster, replace(make_pipeline("split", "abc"), deadline_ms=30_000))
+    (kafka := private_kafka).create_topic("split", [[0], [1], [0], [0]])
     producers = [
         kafka.create_producer(),
         kafka.create_producer(),
@@ -145,14 +148,16 @@ async def test_a_split_source_waits_for_a_paused_broker_but_not_for_an_idle_part
         start_ns = get_next_window_ns()
         for partition in (0, 1):
             send_readings(producers[partition], "split", start_ns + partition, {"a": 1, "b": 1}, start_ns, partition)
-        await gateway.wait_for_metric("readings_total", 4)
+        send_readings(producers[0], "split", start_ns, {"c": 1000}, start_ns, 3, None)
+        await gateway.wait_for_metric("readings_total", 5)
         kafka.processes[1].send_signal(signal.SIGSTOP)
-        producers[1].produce("split", encode_json(make_rows(start_ns + 2, {"a": 10})), partition=1)
+        producers[1].produce("split", encode_json(make_rows(start_ns + 2, {"a": 10, "c": 2000})), partition=1)
+        send_readings(producers[0], "split", start_ns + 3, {"c": 4000}, start_ns + WINDOW_NS, 3, None)
         send_readings(producers[0], "split", start_ns + 3, {"a": 100}, start_ns + WINDOW_NS)
         send_readings(producers[0], "split", start_ns + 3, {"b": 100}, start_ns + WINDOW_NS)
         await asyncio.sleep(0.6)
         kafka.processes[1].send_signal(signal.SIGCONT)
-        assert summarize_metric((await anext(events))[2]) == (7, 214)
+        assert summarize_metric((await anext(events))[2]) == (10, 7214)
 
 
 @pytest.mark.parametrize(
@@ -165,7 +170,7 @@ async def test_a_split_source_waits_for_a_paused_broker_but_not_for_an_idle_part
 async def test_an_unusable_topic_is_unhealthy_with_a_sample(cluster, kafka, tmp_path, name, body, cause, sample):
     async def send_messages(create_body):
         while True:
-            producer.produce(name, create_body())
+            producer.produce(name, create_body(), "a")
             await asyncio.sleep(0.05)
 
     await deploy_pipeline(cluster, make_pipeline(name, "ab"))
@@ -222,7 +227,7 @@ async def test_an_expired_reading_shows_that_a_replayed_window_is_whole(cluster,
     start_ns = time.time_ns() // window_ns * window_ns
     for time_ns, headers in (start_ns - window_ns - 1, {}), (start_ns + 1, {"watermark_ns": str(start_ns + window_ns)}):
         body = encode_arrow(make_rows(time_ns, {"a": 1, "b": 2}))
-        producer.produce("replay", body, timestamp=(time_ns + 1) // 10**6, headers=headers)
+        producer.produce("replay", body, "ab", timestamp=(time_ns + 1) // 10**6, headers=headers)
     assert producer.flush(TIMEOUT_S) == 0
     config = replace(
         configure_input(kafka, "replay"), inputs=(KafkaInput(topic="replay", pipeline="replay", format="arrow"),)
@@ -256,8 +261,8 @@ async def test_a_window_that_the_replay_skips_in_part_is_not_covered(cluster, ka
     producer, start_ns = kafka.create_producer(), get_next_window_ns()
     for offset_ns, lag_ms in ((1, 60_000), (0, 10_000)):
         body, headers = encode_json(make_rows(start_ns + offset_ns, {"a": 1})), {"watermark_ns": str(start_ns)}
-        producer.produce("skew", body, timestamp=start_ns // 10**6 - lag_ms, headers=headers)
-    producer.produce("skew", encode_json(make_rows(start_ns + 2, {"a": 1})), timestamp=start_ns // 10**6 - 60_000)
+        producer.produce("skew", body, "a", timestamp=start_ns // 10**6 - lag_ms, headers=headers)
+    producer.produce("skew", encode_json(make_rows(start_ns + 2, {"a": 1})), "a", timestamp=start_ns // 10**6 - 60_000)
     assert producer.flush(TIMEOUT_S) == 0
     config = configure_input(kafka, "skew")
     async with start_gateway(cluster, tmp_path, kafka=config, min_coverage=0) as gateway:

@@ -1,5 +1,6 @@
 """Kafka messages on their way to a producer of the in-memory data plane."""
 
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -41,10 +42,10 @@ def feed(plane, tmp_path):
     return feed
 
 
-async def submit_message(feed, offset_ms, names, watermark_ms):
+async def submit_message(feed, offset_ms, names, watermark_ms, key=b"sender"):
     body = encode_json(make_rows(START_NS + offset_ms * 10**6, dict.fromkeys(names, 1)))
     headers = [("watermark_ns", b"%d" % (START_NS + watermark_ms * 10**6))]
-    message = Mock(value=lambda: body, headers=lambda: headers, partition=lambda: 0)
+    message = Mock(value=lambda: body, headers=lambda: headers, partition=lambda: 0, key=lambda: key)
     feed.add_messages(await feed.decode_messages(sort_messages([message])))
     feed.release_rows()
 
@@ -54,6 +55,19 @@ async def test_a_watermark_applies_to_a_source_whose_rows_have_expired(plane, fe
     await submit_message(feed, 1000, "ab", 1000)
     plane.run_until(2)
     await submit_message(feed, -60_000, ["a", "b", *map(str, range(500))], 2000)
+    assert plane.wait_for_result(1).coverage == 1
+
+
+@pytest.mark.parametrize(("key", "is_sealed"), [(b"sender", True), (b"", False), (None, False)])
+async def test_a_window_without_a_key_or_a_rate_waits_for_the_topic_s_other_partitions(plane, feed, key, is_sealed):
+    """The brokers have not listed the partitions since the messages arrived."""
+    await submit_message(feed, 1000, "ab", 1000, key)
+    plane.run_until(2)
+    await submit_message(feed, 1500, "ab", 2000, key)
+    plane.run_until(2.5)
+    assert any(result.coverage for result in plane.results) == is_sealed
+    feed._tracker.extend_partitions(1, time.monotonic_ns() + 10**9)
+    feed.release_rows()
     assert plane.wait_for_result(1).coverage == 1
 
 

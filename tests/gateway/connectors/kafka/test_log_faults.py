@@ -124,7 +124,7 @@ def send_values(kafka, topic, values, partition=0, **options):
     producer = kafka.create_producer(**{"linger.ms": 1000, "enable.idempotence": True})
     for value in values:
         time_ns = options.get("timestamp", 0) * 10**6 or time.time_ns()
-        producer.produce(topic, encode_json(make_rows(time_ns, {"a": value})), partition=partition, **options)
+        producer.produce(topic, encode_json(make_rows(time_ns, {"a": value})), "a", partition, **options)
     assert producer.flush(TIMEOUT_S) == 0
 
 

@@ -208,5 +208,5 @@ async def test_a_gateway_reads_an_avro_and_a_protobuf_topic(cluster, kafka, regi
         start_ns = get_next_window_ns() + 10 * WINDOW_NS
         for name, source, value in ("avro", "a", 1.5), ("protobuf", "b", 2.0):
             body, _ = create_serializer(registry, name)(source, start_ns // 10**6, value)
-            producer.produce(name, body, headers={"watermark_ns": str(start_ns + WINDOW_NS)})
+            producer.produce(name, body, "sender", headers={"watermark_ns": str(start_ns + WINDOW_NS)})
         assert summarize_metric((await anext(events))[2]) == (2, 3.5)

@@ -24,7 +24,7 @@ def route_in_turn(source, time_ms):
 
 
 def draw_route(generator, seed):
-    """Return a route, and the declared count. Only a rate reveals a first reading in an unheard shard."""
+    """Return a route, and the declared count."""
     sticky_ms, move_ms = generator.choice([100, 700, 2500]), generator.randrange(2000, 8000)
 
     def route_sticky(source, time_ms):
@@ -40,15 +40,16 @@ def draw_route(generator, seed):
     return route, RATE_COUNT if route in (route_sticky, route_added) else generator.choice([0, RATE_COUNT])
 
 
-def draw_topic(seed, draw_faults, **counts):
+def draw_topic(seed, draw_faults, **overrides):
     route, declared_count = draw_route(generator := random.Random(seed), seed)
     route_watermark = generator.choice([None, None, lambda window: window % 4])
     options = {
         "declared_count": declared_count,
         "route_watermark": route_watermark,
+        "is_keyed": route is route_by_key,
         "shards": generator.choice([2, 3, 6]),
     }
-    return ShardedTopic(generator, route, 10, faults=draw_faults(generator), **options, **counts)
+    return ShardedTopic(generator, route, 10, faults=draw_faults(generator), **options | overrides)
 
 
 def draw_fault(generator, gateway, kinds=("crash", "pause", "cut", "peer_cut", "stall")):
@@ -56,12 +57,16 @@ def draw_fault(generator, gateway, kinds=("crash", "pause", "cut", "peer_cut", "
     return Fault(generator.choice(kinds), gateway, start_ms, start_ms + generator.choice([200, 700, 3000]))
 
 
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_no_copy_is_truncated_whichever_owners_fail(seed):
+@pytest.mark.parametrize(
+    ("seed", "overrides"),
+    [(seed, {}) for seed in range(SEED_COUNT)]
+    + [(seed, {"declared_count": 0}) for seed in range(SEED_COUNT) if seed % 6 >= 3],  # the sticky and growing topics
+)
+def test_no_copy_is_truncated_whichever_owners_fail(seed, overrides):
     def draw_faults(generator):
         return [draw_fault(generator, gateway) for gateway in range(4) if generator.random() < 0.8]
 
-    topic = draw_topic(seed, draw_faults, replicas=1 + seed // 6 % 2)
+    topic = draw_topic(seed, draw_faults, replicas=1 + seed // 6 % 2, **overrides)
     assert topic.copies and not topic.list_truncated()
 
 
@@ -118,11 +123,14 @@ def test_a_watermark_seals_no_source_that_has_moved_to_another_shard():
 
 
 @pytest.mark.parametrize("partition_count", [1, 4])
-def test_a_rate_reveals_a_reading_in_a_partition_that_has_just_been_added(partition_count):
+@pytest.mark.parametrize("declared_count", [0, RATE_COUNT])
+def test_a_window_has_a_reading_in_a_partition_that_has_just_been_added(partition_count, declared_count):
     def route(_, time_ms):
         return partition_count if time_ms == 2700 else 0
 
-    topic = ShardedTopic(random.Random(1), route, 4, partitions=partition_count, sources=1, declared_count=RATE_COUNT)
+    topic = ShardedTopic(
+        random.Random(1), route, 4, partitions=partition_count, sources=1, declared_count=declared_count
+    )
     assert not topic.list_truncated() and not topic.list_uncovered()
 
 

@@ -4,11 +4,15 @@ A *sealing row* is a watermark at a window's end, or a reading that is the allow
 the window's readings before the row arrived. So the row is released once these other partitions have been read up to
 its arrival:
 
-- For a bound source, those of its group. Partitions in which one source has had readings form a group.
+- For a *pinned* source, none. Its messages have a key, and its group is one partition. Partitions in which one source
+  has had readings form a group.
+- For any other source, all, because its sender may use another partition at any time. Those of its group suffice for a
+  window with as many readings as its declared rate and each earlier window.
 - For a source that is not bound yet, all. If its group is one partition, a stalled one is skipped after a timeout,
-  unless it belongs to another shard and no owner of that shard reports.
+  unless it belongs to another shard and no owner of that shard reports, or a rule above or below needs all.
 - For a window with fewer readings than usual for its declared rate, and for a watermark from another group, all.
-  That includes the partitions that have just been added, so the brokers are asked for those too.
+
+"All" includes the partitions that have just been added, so the brokers are asked for those too.
 
 A source is bound once its first sealing row has been released. A row is also released once the windows that it could
 seal are past their deadline. journal/kafka-binding.md has the reasons and the limits.
@@ -31,6 +35,7 @@ CLOCK = -2  # likewise, of the watermark that seals the sources with `hold_ms`; 
 _MAX_STALL_S = 3.0
 _LEAD_MARGIN_NS = 10**9  # the producer reads the clock later
 # The usual count falls quickly and rises slowly, so it stays near the lowest count of a source with jitter.
+# That of a source that is not pinned is its highest count.
 _FALLING_GAIN, _RISING_GAIN = 1 / 2, 1 / 64
 # The columns of a series' head, which is all that most readings touch. It may seal the windows before START_TIME. COUNT
 # is that of the released readings in the window that starts then. So many later windows are counted too.
@@ -63,7 +68,7 @@ class _Tables(NamedTuple):
     is_bound: BoolArray  # by source
     is_held: BoolArray  # by source; it remains set until all batches are examined again
     declared_counts: IntArray  # by source: readings per metric and window, or 0
-    usual_counts: FloatArray  # source by metric; at most the declared count
+    usual_counts: FloatArray  # source by metric
     heads: IntArray  # source by metric by column
     later_counts: IntArray  # source by metric by window
 
@@ -95,6 +100,7 @@ class SourceBinding:
         indices, flags = np.zeros(0, np.int32), np.zeros(0, np.bool_)
         series = np.zeros((0, 0, 2), np.int64), np.zeros((0, 0, _LATER_WINDOW_COUNT), np.int64)
         self._tables = _Tables(indices, indices, flags, flags, np.zeros(0, np.int64), np.zeros((0, 0)), *series)
+        self._unkeyed: set[int] = set()  # the partitions that have had readings in a message without a key
         self._seen_sources = indices  # in the order in which their partitions became known
 
     def set_pipeline(self, timing: Timing, declared_counts: IntArray, metric_count: int) -> None:
@@ -138,7 +144,10 @@ class SourceBinding:
         """Call `restart_partitions` for every partition afterwards."""
         self._tables.partitions[:], self.seen_count = UNSEEN, 0
 
-    def add_readings(self, partition: int, readings: Readings, arrival_ns: int) -> None:
+    def add_readings(self, partition: int, readings: Readings, arrival_ns: int, is_keyed: bool) -> None:
+        """`is_keyed` says whether every message of `readings` has a key."""
+        if not is_keyed:
+            self._unkeyed.add(partition)
         self._batches.append(Batch(partition, readings, False, arrival_ns))
         self.record_sources(partition, readings.sources)
 
@@ -156,6 +165,7 @@ class SourceBinding:
     def restart_partitions(self, is_changed: BoolArray) -> None:
         """The marked partitions are no longer read, or are read from the start of the open windows."""
         self._batches = [item for item in self._batches if item.partition < 0 or not is_changed[item.partition]]
+        self._unkeyed.difference_update(is_changed.nonzero()[0].tolist())
         is_affected = np.append(is_changed, is_changed.all())[self._tables.partitions]
         for table in (self._tables.heads, self._tables.later_counts, self._tables.is_bound):
             table[is_affected] = 0
@@ -188,7 +198,9 @@ class SourceBinding:
             if limits != batch.limits or is_forced:
                 batch.limits, is_held = limits, np.zeros(len(batch.rows.sources), np.bool_)
                 group = self._groups.get_group(batch.partition)
-                settings = timing.window_ns, timing.lateness_ns, latest_ns, group, int(batch.is_watermark)
+                is_pinned = proofs[batch.partition][2] and batch.partition not in self._unkeyed
+                flags = int(batch.is_watermark), int(is_pinned)
+                settings = timing.window_ns, timing.lateness_ns, latest_ns, group, *flags
                 held_count, is_advanced = _hold_rows(
                     self._tables, *_convert_columns(batch.rows), settings, limits, is_held
                 )
@@ -249,7 +261,7 @@ def load_kernels() -> None:
     groups.extend_partitions(1, True)
     groups.merge_groups([0])
     binding = SourceBinding(progress, groups)
-    binding.add_readings(0, concatenate_readings([]), 0)
+    binding.add_readings(0, concatenate_readings([]), 0, True)
     binding.release_rows(Instant(0, 0))
 
 
@@ -274,17 +286,20 @@ def _advance_series(
     limits: tuple[int, ...],
 ) -> int:
     """Let a range of the metrics of `source` seal the windows before `window`. Return 1, 0 if they could, or -1."""
-    window_ns, group, first = settings[0], settings[3], tables.partitions[source]
-    is_foreign = first != UNSEEN and tables.groups[first] != group
-    awaited, is_sealing = _ALL if is_foreign else _GROUP if tables.is_bound[source] else _RESPONSIVE, False
+    window_ns, group, is_pinned = settings[0], settings[3], settings[5]
+    first, declared_count = tables.partitions[source], tables.declared_counts[source]
+    awaited, is_sealing = _GROUP if tables.is_bound[source] else _RESPONSIVE, False
+    if first != UNSEEN and (tables.groups[first] != group or not (is_pinned or declared_count)):
+        awaited = _ALL
     for metric in range(first_metric, end_metric):
         head, later_counts = tables.heads[source, metric], tables.later_counts[source, metric]
         _open_window(head, later_counts, limits[-1], window_ns)
         is_sealing |= window * window_ns > head[_START_TIME]
+        expected_count = max(tables.usual_counts[source, metric], 0 if is_pinned else declared_count)
         for step in range(_LATER_WINDOW_COUNT + 1):
             if head[_START_TIME] + step * window_ns >= window * window_ns:
                 break
-            if 0 < (later_counts[step - 1] if step else head[_COUNT]) <= tables.usual_counts[source, metric] - 0.5:
+            if 0 < (later_counts[step - 1] if step else head[_COUNT]) <= expected_count - 0.5:
                 awaited = _ALL
     if not is_sealing:
         return 0
@@ -292,8 +307,10 @@ def _advance_series(
         return -1
     for metric in range(first_metric, end_metric):
         head, usual = tables.heads[source, metric], tables.usual_counts[source, metric]
-        if tables.is_bound[source] and head[_COUNT] and window * window_ns > head[_START_TIME]:
-            change = min(head[_COUNT], tables.declared_counts[source]) - usual
+        if not is_pinned:
+            tables.usual_counts[source, metric] = max(usual, head[_COUNT])
+        elif tables.is_bound[source] and head[_COUNT] and window * window_ns > head[_START_TIME]:
+            change = min(head[_COUNT], declared_count) - usual
             tables.usual_counts[source, metric] += change * (_FALLING_GAIN if change < 0 else _RISING_GAIN)
         _open_window(head, tables.later_counts[source, metric], window, window_ns)
     tables.is_bound[source] = first != UNSEEN
@@ -347,7 +364,7 @@ def _hold_rows(
     is_held: BoolArray,
 ) -> tuple[int, bool]:
     """Mark the rows that must wait. Return their count, and whether a source with held rows has advanced."""
-    (window_ns, _, latest_ns, _, is_watermark), heads = settings, tables.heads
+    (window_ns, _, latest_ns, _, is_watermark, _), heads = settings, tables.heads
     held_count, has_advanced, row = 0, False, -1
     while True:
         row += 1

@@ -41,6 +41,7 @@ class DecodedMessages(NamedTuple):
     readings: list[tuple[int, Readings]]  # each with its partition
     watermarks: list[tuple[int, int, IndexArray]]  # partition, timestamp and sources
     latest: dict[int, tuple[Message, Readings]]  # by partition: a message, and readings that end with its own
+    unkeyed: set[int]  # the partitions of the readings in messages without a key
 
 
 class PipelineFeed:
@@ -78,7 +79,7 @@ class PipelineFeed:
 
     async def decode_messages(self, messages: SortedMessages) -> DecodedMessages:
         """Call `add_messages` with the result, before any other message is decoded."""
-        result = DecodedMessages([], [], {})
+        result = DecodedMessages([], [], {}, set())
         for entry in messages.invalid:
             self._drop_message(*entry)
         for body, message in messages.watermarks:
@@ -97,7 +98,7 @@ class PipelineFeed:
         self.update_binding()
         arrival_ns, now_ns = time.monotonic_ns(), self.pipeline.read_time_ns()
         for partition, readings in messages.readings:
-            self._binding.add_readings(partition, readings, arrival_ns)
+            self._binding.add_readings(partition, readings, arrival_ns, partition not in messages.unkeyed)
         for watermark in messages.watermarks:
             self._tracker.add_watermark(self.pipeline.name, *watermark, arrival_ns)
         for partition in self._dropped_counts:
@@ -195,6 +196,8 @@ class PipelineFeed:
         result.readings.extend((partition, readings) for readings in decoded)
         if watermark_ns is not None:
             result.watermarks.extend((partition, watermark_ns, readings.sources) for readings in decoded)
+        if not all(message.key() for _, message in bodies):  # librdkafka's partitioner treats an empty key as none
+            result.unkeyed.add(partition)
         result.latest[partition] = bodies[-1][1], decoded[-1]
         self._reading_count += (reading_count := sum(len(readings.sources) for readings in decoded))
         costs = FORMAT_COSTS.get(self._settings.format, _CONVERTED_COSTS)
