@@ -49,6 +49,21 @@ Fencing without transactions is not available: librdkafka refused a write outsid
 has no setting to adopt a predecessor's producer id. Waiting until the broker has closed the old connection was not tried: it would delay
 all results by `connections.max.idle.ms`, 10 minutes by default.
 
+**Failed attempt: continuing the predecessor's sequence.** A broker appends a batch only at its producer's next sequence number, which is a
+compare-and-append that needs no transaction. `python -m experiments.kafka_sequence_fence` sends hand-encoded requests to Kafka 4.4.0. The
+predecessor's request for window 1 arrives after the successor has read the topic:
+
+| The successor's producer | It arrives after the successor's write | Before that write |
+|---|---|---|
+| A new id, as now | Twice | Twice |
+| The same id and the next epoch, as with a transactional id but without its marker | Once; `INVALID_PRODUCER_EPOCH` | **Twice** |
+| The same id and epoch, and the next sequence number | Once | Once |
+
+So the broker can do it, for every kind of consumer. The client cannot: librdkafka 2.16 takes a new producer id only from a broker's response
+(`rd_kafka_idemp_pid_update`), and neither a property, an interceptor nor a plugin can set it or a sequence number. The sink would need its own Kafka
+client, with every TLS and SASL option of `kafka.properties`. It would also have to repeat the predecessor's batch boundaries, because a broker
+acknowledges a batch with known sequence numbers without comparing its content. That was not built.
+
 **Tests:**
 
 - `tests/gateway/connectors/kafka/test_brokers.py::test_a_restarted_gateway_writes_no_window_twice`
