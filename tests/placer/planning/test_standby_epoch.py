@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.main_job.workloads import keep_aggregates
 from benchmarks.placement.workloads import add_machine_resources
 from ridethrough import evaluate_placement, plan_placement, repair_placement
 from ridethrough.model.documents.placement import Placement, StandbyEpoch, index_placement, index_standby_epoch
@@ -216,6 +217,13 @@ def test_steps_restore_the_protection_with_few_links_each_and_without_moving_a_p
 def test_a_step_creates_the_standby_epoch_of_a_pipeline_that_has_lost_every_copy(paired_state):
     single = State(replace_epoch_fields(paired_state.record, secondary_slots=None), paired_state.specification)
     assert enumerate_worst_case(single) == 0 and enumerate_worst_case(extend_copies(single)[-1]) > 0.5
+
+
+@pytest.mark.parametrize("has_resources", [False, True])
+def test_the_adjustments_of_a_pipeline_with_only_aggregates_end(has_resources):
+    pipeline, inventory = make_workload(1, has_resources=has_resources)
+    state = deploy_pipeline(make_empty_state(inventory), keep_aggregates(pipeline))
+    assert enumerate_worst_case(extend_copies(fail_and_return(state))[-1]) > 0.7
 
 
 def test_a_preempted_step_changes_nothing(paired_state):

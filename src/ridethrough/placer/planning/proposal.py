@@ -156,7 +156,8 @@ class Proposal:
         slots, is_warm, secondary_slots = self._assign_replicas(self.previous_clusters)
         is_same = np.array_equal(slots, replicas.slots) and np.array_equal(is_warm, replicas.is_warm)
         is_same &= secondary_slots is None or np.array_equal(secondary_slots, epoch.get_operator_slots(True))
-        has_terms = epoch.terms is not None  # an epoch of the first release has none
+        # An epoch of the first release has no terms, and aggregates need none.
+        has_terms = epoch.terms is not None or not self._specification.operator_keys
         return not (is_same and has_terms and epoch.staged_deployments == self._specification.staged)
 
     def add_replicas(self, handover: Handover) -> BoolArray:
