@@ -242,3 +242,9 @@ last leaves were on VMs that lost a fifth of their CPU time. This run had the sm
 | LCS 0.021 and 0.026, not 0.02 | Each window before the repair costs 0.008, and the workers have it after 234 to 267 ms. After a crash, 160 ms pass between the first cluster's failure and the epoch. |
 | A fault soon after another | The small repair leaves a worst case of 7 to 37% until a rebalance, 6 to 12 s after the last change. Restoring it at once saturated the root's VM. |
 | Gateways | Replicas double the row frames, to 7,500 frames per window, and a gateway takes 0.6 cores before it takes over any shard. See [gateways at real round trips](gateway-fan-out.md). |
+
+## Run 8: the final source
+
+**Question.** With protection restored in steps and the changes to both gateway inputs, does the fast workload ride through every kind of fault at five phases? What do the
+conditions cost that never ran at full size: no placers, stalls, a second domain, and 40 ms with packet loss? One machine carries only 480 workers with delayed links, and a
+fault saturates it.

@@ -81,3 +81,12 @@ Together they removed the lost windows in six further crashes; they were not mea
 against 5.3, recovery at 0.45 s against 0.26, and memory at 13.5 GB against 10.2. Workers hold 85,000 sockets instead of 66,000.
 Signing once before the testbed forks then saved 0.8 MB of a worker's 9.4; a worker that is started by itself gains nothing.
 Preparing no detours for fallback links is untried. On 3 or 11 shared cores, the same comparisons were dominated by noise.
+
+## With the array data plane
+
+The reference workload at 1,200 workers has 18.3 to 18.4 GB of anonymous memory on the whole machine, load generators included, against 16.3 to 16.8 at 5ea35c4 in
+three alternating runs. Both have 46,000 sockets. So a worker has grown by about 1.6 MB, and the target of no growth is missed.
+
+Among 180 forked workers, each has 13 MB of private pages: 8.2 in Python's arenas, 4.1 in the C heap and 0.75 in the interpreter's data. The guess was that a child copies the
+parent's half-empty pools by allocating in them. Filling those pools before the fork gained 0.24 MB a worker, in one run each, and was not kept. The remainder was not
+split into a worker's own objects and the pages that reference counts copy. A real machine runs one worker.

@@ -49,3 +49,8 @@ The emulated benchmark showed none of this, because no worker there stays late. 
 
 A commit within 0.3 s would not be enough. A window on these VMs takes 0.33 s without any fault, and up to 0.83, because 29,000 frames cross hosts that stall.
 A repair then has to be replayed through the same hosts. So LCS 0 needs either the standby epoch at this deadline, or a placement that avoids the slow hosts.
+
+## The second run
+
+**Question.** Do the changes since the first run bring a domain's loss to LCS 0, and its commit to 0.3 s? The emulated benchmark has no data plane and no slow hosts, and
+32 cores hold only a tenth of the workers.

@@ -28,6 +28,10 @@ def build_scenario(arguments, window_ms):
     timeline, at_s = [], arguments.duration
     for phase, action in itertools.product(phases, arguments.faults):
         timeline.append(TimelineEvent(at_s, action, targets=arguments.targets, phase=phase))
+        if arguments.second_targets:
+            second_s = at_s + arguments.second_delay
+            timeline.append(TimelineEvent(second_s, action, targets=arguments.second_targets, phase=phase))
+            timeline.append(TimelineEvent(at_s + arguments.outage, REVERSALS[action], targets=arguments.second_targets))
         timeline.append(TimelineEvent(at_s + arguments.outage, REVERSALS[action], targets=arguments.targets))
         at_s += arguments.interval
     return Scenario(duration_s=at_s, timeline=tuple(timeline))
@@ -44,6 +48,8 @@ def parse_arguments(arguments):
     parser.add_argument("--duration", type=float, default=20, help="seconds before the first fault")
     parser.add_argument("--faults", type=Action, nargs="+", default=(), choices=list(REVERSALS), metavar="ACTION")
     parser.add_argument("--targets", nargs="+", default=("root:power",))
+    parser.add_argument("--second-targets", nargs="+", help="these fail too, --second-delay seconds later")
+    parser.add_argument("--second-delay", type=float, default=2)
     parser.add_argument("--phases", type=float, nargs="+", help="of a window; each fault is injected at each")
     parser.add_argument("--outage", type=float, default=4, help="seconds until a fault is reversed")
     parser.add_argument("--interval", type=float, default=15, help="seconds between faults")
