@@ -78,6 +78,8 @@ async def test_a_second_producer_supersedes_the_first_unless_both_are_redundant(
             assert list(producer.view.record.epoch.find_ownership("grid").find_sources(producer.owner)) == [3]
             result, _ = await send_window(client, producer, [3], [4.0])
             assert result.metrics["value"].sum == 4.0
+            async with client.producer("grid", id="feeder") as overlapping:
+                assert overlapping.owner != producer.owner
         for options in ({"id": ""}, {"id": 7}, {"redundant": "yes"}):
             with pytest.raises(ridethrough.InvalidInputError, match=f"{next(iter(options))} must be"):
                 await client.producer("grid", **options).__aenter__()

@@ -9,7 +9,6 @@ import numpy as np
 from ridethrough.client.producer.api import Producer
 from ridethrough.client.producer.core import ProducerCore
 from ridethrough.client.subscriber.core import SubscriberCore
-from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.testbed.history import records
@@ -47,8 +46,8 @@ async def close_producer(producer, keeps_sources):
 class _Application(ProducerCore):
     def __init__(self, cluster, pipeline_name, process, network, is_redundant=False):
         self._has_id = cluster.schedule.has_producer_ids
-        owner = derive_owner(process.host.name) if self._has_id else None
-        super().__init__(cluster.placer_addresses, pipeline_name, network, 0, owner=owner, is_redundant=is_redundant)
+        id = process.host.name if self._has_id else None
+        super().__init__(cluster.placer_addresses, pipeline_name, network, 0, is_redundant=is_redundant, id=id)
         self._cluster, self._monitor, self._scheduler = cluster, cluster.monitor, cluster.scheduler
         self._process, self._is_closing = process, False
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from pyroaring import BitMap
 
+from ridethrough.client.producer.api import RELEASE_TIMEOUT
 from ridethrough.client.producer.claims import CLAIM_TIMEOUT, REFUSAL_PERIOD
 from ridethrough.client.producer.source_state import SourceState
 from ridethrough.model.epoch import CauseKind
@@ -63,7 +64,7 @@ def test_a_live_predecessor_is_superseded_and_the_shared_window_is_not_covered(c
 
 @pytest.mark.parametrize("ending", ["alive", "close", "crash", "power loss", "same id"])
 def test_a_window_that_the_predecessor_has_sealed_is_late_for_its_successor(cluster, ending):
-    options = {"owner": 77} if ending == "same id" else {}
+    options = {"id": "feeder"} if ending == "same id" else {}
     first = open_owner(cluster, **options)
     first.send(ALL[:4], 1.0)
     first.set_watermark(2, ALL[:4])
@@ -163,16 +164,16 @@ def test_redundant_producers_are_replicas_and_dead_ones_are_pruned(cluster):
 
 
 @pytest.mark.parametrize("has_replica", [False, True])
-@pytest.mark.parametrize("owner", [None, 77])
-def test_a_reopened_replica_does_not_cover_the_window_that_it_left_open_when_it_closed(cluster, owner, has_replica):
+@pytest.mark.parametrize("id", [None, "feeder"])
+def test_a_reopened_replica_does_not_cover_the_window_that_it_left_open_when_it_closed(cluster, id, has_replica):
     """Its first call has a delayed reading of the previous window, so it seems to have observed all of this one."""
-    first = open_owner(cluster, [0], is_redundant=True, owner=owner)
+    first = open_owner(cluster, [0], is_redundant=True, id=id)
     others = [cluster.open_producer(is_redundant=True)] * has_replica
     for producer in (first, *others):
         assert producer.send([0], 1.5).accepted == producer.send([0], 2.1).accepted == 1
     cluster.run_until(2.1)
-    first.close(keeps_sources=owner is not None)
-    second = cluster.open_producer(is_redundant=True, owner=owner)
+    first.close(keeps_sources=id is not None)
+    second = cluster.open_producer(is_redundant=True, id=id)
     second.send([0], 1.99)
     cluster.run_until(3)
     for producer in (second, *others):
@@ -267,25 +268,103 @@ def test_a_blocked_event_loop_makes_no_claim_overdue(cluster):
 
 
 def test_a_producer_with_the_same_id_covers_no_window_that_its_predecessor_left_open_when_it_closed(cluster):
-    first = open_owner(cluster, ALL[:1], owner=77)
+    first = open_owner(cluster, ALL[:1], id="feeder")
     for source in ALL[1:5]:  # uses up the burst of epochs, so that the release waits for a batch
         assert first.send([source], 1.0).accepted == 1
         cluster.wait_until(lambda source=source: source in cluster.list_owned_sources(first))
     assert first.send([0], 3.0).accepted == 1
     first.close(keeps_sources=True)
-    second = cluster.open_producer(owner=77)
+    second = cluster.open_producer(id="feeder")
     second.set_watermark(3, [0])
     assert second.send([0], 3.5, 10.0).accepted == 1
     second.set_watermark(4, [0])
     assert cluster.get_result(3) == ([], 0.0)
 
 
+def crash_most_placers(cluster):
+    """A follower remains, which can commit nothing."""
+    survivor = next(host for host in cluster.placers if host not in cluster.list_leaders())
+    for host in cluster.placers:
+        if host is not survivor:
+            cluster.network.crash_process(host, loses_power=False)
+
+
+@pytest.mark.parametrize("has_update", [False, True])
+def test_a_producer_with_the_same_id_obeys_a_release_that_no_epoch_has(cluster, has_update):
+    """After an update, the release's indices are those of another catalog."""
+    first = open_owner(cluster, id="feeder")
+    assert first.send([0], 3.0).accepted == 1
+    if has_update:
+        first.core.follower.handle_message = lambda *_: None
+        cluster.deploy_version(1)
+    crash_most_placers(cluster)
+    first.call(first.core.claims.release_sources, True)
+    cluster.run_for(RELEASE_TIMEOUT)
+    assert not first.core.claims.is_release_acknowledged
+    first.crash()
+    second = cluster.open_producer(id="feeder")
+    second.set_watermark(3)
+    assert second.send(ALL, 3.5, 10.0).accepted == second.send(ALL, 4.5, 10.0).accepted == 6
+    second.set_watermark(5)
+    assert cluster.get_result(3) == (([], 0.0) if has_update else (ALL[1:], 50.0))
+    assert cluster.get_result(4) == (ALL, 60.0)
+
+
+@pytest.mark.parametrize("ending", ["alive", "close"])
+def test_a_producer_with_the_same_id_supersedes_a_predecessor_that_still_runs(cluster, ending):
+    first = open_owner(cluster, id="feeder")
+    second = cluster.open_producer(id="feeder")
+    assert first.send([0], 1.0).accepted == 1
+    if ending == "close":
+        first.close(keeps_sources=True)
+    second.set_watermark(1)
+    assert second.send(ALL, 1.01, 10.0).accepted == second.send(ALL, 2.0, 10.0).accepted == 6
+    if ending == "alive":
+        assert first.send(ALL, 2.5).not_owner == 6 and set(first.get_states(ALL)) == {SourceState.SUPERSEDED}
+    second.set_watermark(3)
+    assert cluster.get_result(1) == (ALL[1:], 50.0) and cluster.get_result(2) == (ALL, 60.0)
+    second.close(keeps_sources=True)
+    cluster.wait_until(lambda: not cluster.get_ownership().groups)  # no later process could continue as its owner
+
+
+def test_a_producer_with_the_same_id_refuses_readings_while_its_predecessor_runs_and_no_epoch_can_fence_it(cluster):
+    first = open_owner(cluster, id="feeder")
+    crash_most_placers(cluster)
+    second = cluster.open_producer(id="feeder")
+    assert second.send(ALL, 4.0, 10.0).not_owner == first.send(ALL, 4.1).accepted == 6
+
+
+def test_a_predecessor_with_the_same_id_that_reconnects_is_superseded(cluster):
+    first = open_owner(cluster, id="feeder")
+    routes = cluster.list_routes(first, cluster.placers)
+    cluster.network.block_routes(routes)
+    for host in cluster.placers:  # they forget its registration
+        cluster.network.crash_process(host, loses_power=False)
+        cluster.network.start_process(host)
+    cluster.wait_until(lambda: cluster.find_control_plane_defect() is None)
+    second = cluster.open_producer(id="feeder")
+    assert second.send(ALL).accepted == 6 and second.core.owner == first.core.owner
+    cluster.network.unblock_routes(routes)
+    cluster.wait_until(lambda: first.send(ALL).not_owner == 6 and second.send(ALL).accepted == 6, timeout=60.0)
+    assert set(first.get_states(ALL)) == {SourceState.SUPERSEDED} and cluster.list_owned_sources(second) == ALL
+
+
+def test_a_producer_with_the_same_id_replays_the_open_window_of_a_predecessor_that_has_lost_power(cluster):
+    first = open_owner(cluster, id="feeder")
+    first.send(ALL, 1.0)
+    first.crash(loses_power=True)
+    second = cluster.open_producer(id="feeder")
+    assert second.send(ALL, 1.0).accepted == 6
+    second.set_watermark(2)
+    assert cluster.get_result(1) == (ALL, 6.0)
+
+
 def test_a_producer_with_the_same_id_needs_no_commit(cluster):
-    open_owner(cluster, owner=77).close(keeps_sources=True)
+    open_owner(cluster, id="feeder").close(keeps_sources=True)
     cluster.run_for(0.5)
     for host in cluster.placers[1:]:
         cluster.network.crash_process(host, loses_power=False)
-    second = cluster.open_producer(owner=77)
+    second = cluster.open_producer(id="feeder")
     assert second.send(ALL, 2.0).accepted == 6
     second.set_watermark(3)
     assert cluster.get_result(2) == (ALL, 6.0)

@@ -19,7 +19,6 @@ from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.config import ClientConfig, Role
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch import Epoch, EpochRecord
-from ridethrough.model.epoch.owners import derive_owner
 from ridethrough.model.errors import InvalidInputError, RidethroughError
 from ridethrough.model.placers import PlacerSet
 from ridethrough.transport.clock import FleetClock
@@ -72,16 +71,14 @@ class Client:
             )
         if not isinstance(redundant, bool):
             raise InvalidInputError(f"redundant must be True or False, got {redundant!r:.80}")
-        if id is not None:
-            if not (isinstance(id, str) and id):
-                raise InvalidInputError(f"id must be a non-empty string or None, got {id!r:.80}")
-            owner = derive_owner(f"producer {id}")
+        if id is not None and not (isinstance(id, str) and id):
+            raise InvalidInputError(f"id must be a non-empty string or None, got {id!r:.80}")
         await asyncio.to_thread(load_kernels)
         from ridethrough.client.producer.core import ProducerCore  # deferred, because it imports Numba
 
         network = self.create_network(Role.PRODUCER)
         core = ProducerCore(
-            self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms, owner, redundant
+            self._placer_addresses, pipeline, network, allowed_lateness_ms, max_lead_ms, owner, redundant, id
         )
         core.follower.request_confirmation()  # the first version determines the source indices
         with self.create_driver(network, core, core.follower).run_node() as driver:

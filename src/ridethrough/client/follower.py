@@ -151,8 +151,8 @@ class EpochFollower:
         return min(next_time, self.placer_links.advance(now.monotonic), self.relay_links.advance(now.monotonic))
 
     def _watch_placer(self, address: str, link: Link) -> None:
+        self.on_placer_link(link)  # first, so that a placer's answer to it precedes the epoch
         self.send_watch(address, link)
-        self.on_placer_link(link)
 
     def _watch_relay(self, address: str, link: Link) -> None:
         self.send_watch(address, link)

@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec.structs import replace
+from pyroaring import BitMap
 
 from ridethrough.client.producer.leaf_fences import LeafFencer
 from ridethrough.client.producer.source_claims import NO_INPUT, SourceClaims, SourceHolder
@@ -9,7 +10,7 @@ from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.epoch.owners import EXCLUSIVE_HTTP, SHARDED_HTTP, Fence, InputKind, OwnerGroup, Ownership
-from ridethrough.transport.messages import LeafFenceReply
+from ridethrough.transport.messages import LeafFenceReply, Release
 from ridethrough.transport.node import Instant
 
 
@@ -17,6 +18,7 @@ class ClaimFences:
     def __init__(self, table: SourceClaims, holder: SourceHolder, leaves: LeafFencer) -> None:
         self.leaves = leaves
         self.needs_leaf_requests = False
+        self.releases: list[Release] = []  # of earlier processes with this `id`; no epoch may have their fences yet
         self._table, self._holder = table, holder
 
     def apply_fences(self, sources: IntArray, ownership: Ownership, now: Instant) -> None:
@@ -37,6 +39,14 @@ class ClaimFences:
                     fenced = self._holder.convert_to_own(fence.sources & listed)
                     joining = fenced[~self._table.rows["was_granted"][fenced]]
                     self._holder.sealer.declare_gap(fence.start_ns, joining, now.wall)
+
+    def apply_releases(self, catalog_digest: bytes, now: Instant) -> None:
+        """Cover no window that one of `releases` has left open. Another catalog's indices could mean any source."""
+        for release in self.releases:
+            listed = BitMap(range(int(self._holder.catalog_indices.max()) + 1))
+            for fence in release.fences:
+                sources = fence.sources & listed if release.catalog_digest == catalog_digest else listed
+                self._holder.apply_fence(Fence(sources, 0, fence.start_ns), now)
 
     def inherit_group(self, group: OwnerGroup, sources: IntArray, now: Instant) -> None:
         """An earlier process of this owner had `sources`, so this one's answers must also fence what that one did.

@@ -3,6 +3,8 @@
 The first reading of a source claims it. It is accepted at once if no other input has the source, and otherwise once
 an epoch has granted the claim. In either case the former owners' fences apply first. A fence request suspends a source
 until the pipeline's next generation. experiments/models/source_fencing.pml checks these rules.
+
+Processes with one `id` are one owner only in succession. One that overlaps an older one becomes another owner.
 """
 
 import math
@@ -32,6 +34,7 @@ from ridethrough.transport.messages import (
     FenceReply,
     FenceRequest,
     LeafFenceReply,
+    OwnerConflict,
     Release,
 )
 from ridethrough.transport.node import Instant, Link
@@ -61,23 +64,32 @@ class ClaimTable:
         self._registration_epoch = math.inf  # from which every grant has been preceded by a request to this owner
         self._is_optimistic = self._has_superseded_sources = False
         self._release: Release | None = None
-        self._active_time = math.inf
+        self._start_time = self._active_time = math.inf
+        self._groups_version: tuple[int, bytes, int] | None = None  # the owner and `_version` that `table` reflects
         self._expiry_ns = 0  # while the release is pending: the start of the first window that is not due
         self._last_send_time = self._next_send_time = -math.inf
 
     def set_view(self, view: PipelineView, source_count: int, now: Instant) -> None:
         previous, self._view, self._batching_delay = self._view, view, self._holder.sealer.schedule.batching_delay
-        version, self._ownership = self._version, view.record.epoch.find_ownership(self.registration.pipeline)
+        self._ownership = view.record.epoch.find_ownership(self.registration.pipeline)
+        self._start_time = min(self._start_time, now.monotonic)
         self.registration = replace(
             self.registration, catalog_digest=view.deployment.catalog_digest, generation=self._ownership.generation
         )
         if previous and (previous.record.epoch.placement != view.record.epoch.placement):
             self.fences.needs_leaf_requests = True
-        if previous is None or version != self._version:
+        version, self._groups_version = self._groups_version, (self.registration.owner, *self._version)
+        if previous is None or version != self._groups_version:
             self.table.resize_table(source_count)
             self._read_groups(previous is None, now)
             self._schedule_claims()
+        if previous is None:
+            self.fences.apply_releases(self.registration.catalog_digest, now)
         self._update_optimism(now)
+
+    def send_registration(self, link: Link) -> None:
+        age = 0.0 if self._start_time == math.inf else self._active_time - self._start_time
+        link.send(replace(self.registration, age=age))
 
     def answer_requests(self, now: Instant) -> None:
         """Answer the fence requests that arrived before their view. Call this after `set_view`."""
@@ -133,13 +145,17 @@ class ClaimTable:
         """Accept no further reading, and tell the placers what this producer has sealed and accepted."""
         own, owner = self.table.list_own_sources(np.arange(len(self.table.accepted))), self.registration
         fences = self.fences.describe_fences(own, now)
+        keeps_sources &= owner.owner != owner.incarnation  # no later process has that owner
         self._release = Release(owner.owner, owner.pipeline, owner.catalog_digest, fences, keeps_sources)
         self._is_release_received = not (fences or (len(own) and not keeps_sources))
         self._update_acceptance(own, now)
         self._next_send_time = -math.inf
 
     def handle_message(
-        self, link: Link, message: ClaimAcknowledgement | ClaimRefusal | FenceRequest, now: Instant
+        self,
+        link: Link,
+        message: ClaimAcknowledgement | ClaimRefusal | FenceRequest | OwnerConflict | Release,
+        now: Instant,
     ) -> None:
         match message:
             case ClaimAcknowledgement():
@@ -154,6 +170,12 @@ class ClaimTable:
                 self._remove_claims(sources, now)
             case FenceRequest():
                 self._answer_request(link, message, now)
+            case OwnerConflict() if self.registration.incarnation not in (0, self.registration.owner):
+                self._replace_owner(now)
+            case Release() if message not in self.fences.releases:
+                self.fences.releases.append(message)
+                if self._view is not None:
+                    self.fences.apply_releases(self.registration.catalog_digest, now)
 
     def record_leaf_reply(self, reply: LeafFenceReply, sender: str | int | None, now: Instant) -> None:
         self._update_acceptance(self.fences.record_leaf_reply(reply, sender, now), now)
@@ -200,6 +222,14 @@ class ClaimTable:
     @property
     def _version(self) -> tuple[bytes, int]:
         return self.registration.catalog_digest, self.registration.generation
+
+    def _replace_owner(self, now: Instant) -> None:
+        """Claim the sources from the older process, like any other producer."""
+        if self._release is None:
+            self.registration = replace(self.registration, owner=self.registration.incarnation)
+            self._placers.broadcast(self.registration)
+            self.table.rows["was_granted"][:] = False  # so that none counts as superseded
+            self._holder.replace_owner(self.registration.owner, now)
 
     def _discount_stall(self, now: float) -> None:
         """The time for which the caller has blocked the event loop makes no claim overdue."""

@@ -22,7 +22,7 @@ from ridethrough.client.producer.router import Frames, TableRouter
 from ridethrough.model.arrays import NO_INDICES, FloatArray, IndexArray, IntArray
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.data.result import PipelineView, convert_bitmap, convert_sources
-from ridethrough.model.epoch.owners import Fence, InputKey, InputKind
+from ridethrough.model.epoch.owners import Fence, InputKey, InputKind, derive_owner
 from ridethrough.model.window_schedule import WindowSchedule
 from ridethrough.transport.clock import CLOCK_TOLERANCE
 from ridethrough.transport.delivery.endpoint import Endpoint
@@ -35,6 +35,8 @@ from ridethrough.transport.messages import (
     FenceRequest,
     LeafFenceReply,
     Message,
+    OwnerConflict,
+    Release,
     RowFrame,
 )
 from ridethrough.transport.node import Instant, Link, Network
@@ -62,6 +64,7 @@ class ProducerCore:
         max_lead_ms: int = DEFAULT_MAX_LEAD_MS,
         owner: int | None = None,
         is_redundant: bool = False,
+        id: str | None = None,
     ) -> None:
         self.follower = EpochFollower(placer_addresses, pipeline, network)
         self.view: PipelineView | None = None
@@ -70,12 +73,15 @@ class ProducerCore:
         self._time_limits = (allowed_lateness_ms, max_lead_ms)
         self._endpoint = Endpoint(network, self.handle_message, self._record_acknowledgement)
         self._outbox, self._hold, self._report_filter = Outbox(self._endpoint), RowHold(), ReportFilter()
-        self.owner = owner or network.keychain.incarnation
+        incarnation = network.keychain.incarnation
+        self.owner = derive_owner(f"producer {id}") if id else owner or incarnation
         self.format_version = 0  # grows when the open windows are given up, and `sealer`'s times may have fallen
         self.input = InputKey(InputKind.PRODUCER, is_redundant)  # of the calls that name none
-        registration = Claim(self.owner, pipeline, b"", 0, self.input, BitMap(), int(max_lead_ms))
+        registration = Claim(
+            self.owner, pipeline, b"", 0, self.input, BitMap(), int(max_lead_ms), incarnation=incarnation if id else 0
+        )
         self.claims = ClaimTable(self, self.follower.placer_links, LeafFencer(self._endpoint), registration)
-        self.follower.on_placer_link = lambda link: link.send(self.claims.registration)
+        self.follower.on_placer_link = self.claims.send_registration
         self.hold_timer = HoldTimer()
         self.on_view: Callable[[], None] = lambda: None
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
@@ -223,12 +229,19 @@ class ProducerCore:
         self.sealer.restart_observation(sources)
         self.counters.undelivered_source_windows += self._router.drop_sources(sources)
 
+    def replace_owner(self, owner: int, now: Instant) -> None:
+        """Send the further rows as `owner`, once an epoch has granted it their sources."""
+        self.owner = owner
+        if self.view is not None:
+            self._replace_router(self.view, self._router)
+            self._adopt_view(self.view, now)
+
     def handle_message(self, link: Link, message: Message, now: Instant) -> None:
         if isinstance(message, DeliveryMessage):
             self._endpoint.handle_message(link, message, now)
         elif isinstance(message, LeafFenceReply):
             self.claims.record_leaf_reply(message, self._endpoint.get_sender(link), now)
-        elif isinstance(message, ClaimAcknowledgement | ClaimRefusal | FenceRequest):
+        elif isinstance(message, ClaimAcknowledgement | ClaimRefusal | FenceRequest | OwnerConflict | Release):
             if self.follower.placer_links.get_address(link) is not None:  # a worker must not suspend a source
                 self.claims.handle_message(link, message, now)
         else:

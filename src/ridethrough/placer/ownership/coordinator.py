@@ -21,6 +21,7 @@ from ridethrough.placer.epochs.state import State
 from ridethrough.placer.ownership.fence_round import FenceRound, get_version
 from ridethrough.placer.ownership.grants import OwnershipDraft, is_compatible
 from ridethrough.placer.ownership.registry import DEAD_OWNER_TIMEOUT, MAX_INPUT_COUNT, OwnerRegistry, Registration
+from ridethrough.placer.ownership.succession import SuccessionTable, list_open_fences
 from ridethrough.placer.tasks import TaskRunner
 from ridethrough.transport.messages import Claim, ClaimAcknowledgement, ClaimRefusal, FenceReply, Release
 from ridethrough.transport.node import Instant, Link, ProtocolError
@@ -39,6 +40,7 @@ class ClaimCoordinator:
         self._controller = controller
         self._tasks = tasks
         self._registry = OwnerRegistry()
+        self._successions = SuccessionTable(self._registry)
         self._sequences = itertools.count()
         self._rounds: dict[str, tuple[FenceRound, float]] = {}  # by pipeline, with the start time
         self._committing: list[FenceRound] = []
@@ -56,6 +58,9 @@ class ClaimCoordinator:
         registration = self._registry.register_owner(link, message.owner, message.pipeline)
         if isinstance(message, Release):
             self._registry.remove_link(link, now.monotonic, is_release=True)
+            self._successions.record_release(link, message, self._controller.state, now)
+        elif message.incarnation and not registration.incarnation:
+            self._successions.introduce_process(registration, message, self._controller.state, now)
         if not self.is_leader or (state := self._controller.state) is None:
             return
         if isinstance(message, Release):
@@ -109,7 +114,7 @@ class ClaimCoordinator:
             item for item, start in self._rounds.values() if item.is_complete(self._registry, start, now.monotonic)
         ]
         pipelines = {item.pipeline for item in rounds}
-        if is_batch_due or pipelines or any(map(_is_release_awaited, self._releases.values())):
+        if is_batch_due or pipelines or any(map(list_open_fences, self._releases.values())):
             pipelines.update(pipeline for pipeline, _ in self._releases if pipeline not in self._rounds)
         if pipelines:
             self._commit_rounds(state, sorted(pipelines), now)
@@ -210,11 +215,6 @@ class ClaimCoordinator:
             for key, release in releases.items():
                 if key[0] in updated and get_version(epoch, key[0]) == get_version(state.epoch, key[0]):
                     self._releases.setdefault(key, release)
-
-
-def _is_release_awaited(release: Release) -> bool:
-    """Whether its sender stays open until an epoch has the fences of its unsealed readings."""
-    return release.keeps_sources and any(fence.start_ns > fence.closed_ns for fence in release.fences)
 
 
 def _is_awaited(claimant: Registration, ownership: Ownership) -> bool:

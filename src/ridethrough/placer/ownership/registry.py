@@ -19,6 +19,8 @@ class Registration:
     pipeline: str
     claims: dict[InputKey, Claim] = field(default_factory=dict)  # undecided; only the leader keeps them
     silence_time: float = math.inf  # of the first fence request since its last message
+    incarnation: int = 0  # of a producer with an `id`
+    start_time: float = 0.0  # of that process
 
 
 class OwnerRegistry:
@@ -31,6 +33,9 @@ class OwnerRegistry:
 
     def register_owner(self, link: Link, owner: int, pipeline: str) -> Registration:
         registration = self.registrations.setdefault(link, Registration(link, owner, pipeline))
+        if owner == registration.incarnation != registration.owner:  # after an `OwnerConflict`
+            registration.owner = owner
+            registration.claims.clear()
         if (registration.owner, registration.pipeline) != (owner, pipeline):
             raise ProtocolError(
                 f"this connection belongs to owner {registration.owner} of pipeline {registration.pipeline!r:.100}"

@@ -59,7 +59,7 @@ def _remap_ownership(ownership: Ownership, mapper: SourceMapper, number: int) ->
     )
 
 
-def _remove_expired(fences: Iterable[Fence], pipeline: Pipeline, wall_time: float) -> tuple[Fence, ...]:
+def remove_expired_fences(fences: Iterable[Fence], pipeline: Pipeline, wall_time: float) -> tuple[Fence, ...]:
     expiry_ns = int(wall_time * 1e9) - (pipeline.window_ms + pipeline.deadline_ms) * 10**6
     return tuple(fence for fence in fences if max(fence.closed_ns, fence.start_ns, fence.unconfirmed_ns) > expiry_ns)
 
@@ -98,7 +98,7 @@ def build_ownership_fields(
             ownership = replace(draft.ownership, generation=number)
         ownerships[name] = replace(
             ownership,
-            fences=_remove_expired(ownership.fences, version.graph.pipeline, wall_time),
+            fences=remove_expired_fences(ownership.fences, version.graph.pipeline, wall_time),
             shards=plan.shards[name],
         )
     return {

@@ -9,6 +9,7 @@ from ridethrough.transport.messages.claims import (
     FenceRequest,
     LeafFenceReply,
     LeafFenceRequest,
+    OwnerConflict,
     OwnerId,
     Release,
 )
@@ -133,6 +134,7 @@ __all__ = [
     "LinkReport",
     "Message",
     "OperatorReports",
+    "OwnerConflict",
     "OwnerId",
     "Partial",
     "Partials",

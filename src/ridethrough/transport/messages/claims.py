@@ -24,6 +24,13 @@ class Claim(Message, frozen=True):
     max_lead_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_LEAD_MS)] = 0
     # Those of `sources` that each connector shard carries, by its ID.
     shards: dict[int, BitMap] = msgspec.field(default_factory=dict)
+    # Of a producer with an `id`, whose `owner` other processes may use too. `age` is in seconds, as of a registration.
+    incarnation: int = 0
+    age: float = 0.0
+
+
+class OwnerConflict(Message, frozen=True):
+    """From any placer to a producer with an `id`: an older process is registered with the same `owner`."""
 
 
 class ClaimAcknowledgement(Message, frozen=True):
@@ -41,7 +48,7 @@ class ClaimRefusal(Message, frozen=True):
 
 
 class Release(Message, frozen=True):
-    """A closing owner gives up all of its sources."""
+    """A closing owner gives up all of its sources. With `keeps_sources`, each placer repeats it to the successor."""
 
     owner: OwnerId
     pipeline: str

@@ -10,6 +10,7 @@ from ridethrough.transport.messages.claims import (
     FenceRequest,
     LeafFenceReply,
     LeafFenceRequest,
+    OwnerConflict,
     Release,
 )
 from ridethrough.transport.messages.connection import Compressed, Grant, Ping, Pong, Refusal
@@ -106,6 +107,8 @@ SERVER_MESSAGES: tuple[type[Message], ...] = (
     ClaimAcknowledgement,
     ClaimRefusal,
     FenceRequest,
+    OwnerConflict,
+    Release,
     LeafFenceReply,
     ConnectorReply,
     GatewayRefusal,
