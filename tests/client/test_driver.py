@@ -2,7 +2,8 @@ import asyncio
 from collections import Counter
 
 from ridethrough.client.driver import ClientDriver
-from ridethrough.client.follower import WATCHED_RELAY_COUNT, EpochFollower
+from ridethrough.client.follower import EpochFollower
+from ridethrough.client.relay_selection import WATCHED_RELAY_COUNT
 from ridethrough.transport.feed import encode_update
 from ridethrough.transport.node import Instant
 from tests.epochs import RecordingLink, RecordingNetwork, make_state

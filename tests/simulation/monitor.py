@@ -105,8 +105,11 @@ class Monitor(logging.Handler):
         self.violations.append(Violation(kind, message, self._scheduler.wall_time))
 
     def emit(self, record):
-        # A gateway rightly logs an error while an inventory change has removed its cluster.
-        if record.levelno >= logging.ERROR and "the inventory has no cluster" not in record.getMessage():
+        # A gateway rightly logs an error while its cluster is removed, or while it cannot replace a silent one.
+        is_expected = any(
+            text in record.getMessage() for text in ("the inventory has no cluster", "may renew its lease")
+        )
+        if record.levelno >= logging.ERROR and not is_expected:
             details = "".join(traceback.format_exception(record.exc_info[1])) if record.exc_info else ""
             self.report_violation(CORE_ERROR, f"{record.name} logged: {record.getMessage()}\n{details}".strip())
         else:

@@ -2,12 +2,9 @@
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import pairwise
-
-import numpy as np
 
 from ridethrough.client.confirmation import EpochConfirmation
-from ridethrough.model.arrays import IndexArray
+from ridethrough.client.relay_selection import select_lease_relays, select_relays
 from ridethrough.model.compiled_graph import Catalog
 from ridethrough.model.data.result import PipelineView
 from ridethrough.model.encoding import compute_digest, decode_blob
@@ -28,22 +25,9 @@ from ridethrough.transport.messages import (
 from ridethrough.transport.node import Instant, Link, Network
 from ridethrough.transport.pool import STEEP_BACKOFF_FACTOR, LinkPool
 
-WATCHED_RELAY_COUNT = 3
 CATALOG_MISS_DELAY = 0.01  # before a placer is asked again
 CATALOG_RETRY_INTERVAL = 0.25
 CATALOG_SECONDS_PER_SOURCE = 6e-6  # a large catalog takes longer, and each retry makes another placer send it
-
-
-def _list_independent_relays(epoch: Epoch, cluster_name: str | None) -> IndexArray:
-    """Return the slots of the relays that share the fewest domains with that cluster, which counts as one itself."""
-    if cluster_name not in epoch.cluster_names or not len(epoch.relay_slots):
-        return epoch.relay_slots
-    own = epoch.cluster_names.index(cluster_name)
-    domains = epoch.cluster_domains or ((),) * len(epoch.cluster_names)
-    shared_counts = np.array([len(set(domains[own]).intersection(item)) for item in domains])
-    shared_counts[own] += 1
-    counts = shared_counts[epoch.find_clusters(epoch.relay_slots)]
-    return epoch.relay_slots.compress(counts == counts.min())
 
 
 class EpochFollower:
@@ -52,6 +36,7 @@ class EpochFollower:
     def __init__(self, placer_addresses: Sequence[str], pipeline: str | None, network: Network) -> None:
         self.relay_position = 0.5  # in [0, 1); selects the relay to watch within each part of the fleet
         self.host_cluster: str | None = None  # if possible, no watched relay shares a failure domain with it
+        self.holds_lease = False  # whether a majority of the watched relays renew one
         self.feed = EpochFeed()
         self.on_epoch: Callable[[Epoch], None] = lambda _: None
         self.on_placer_link: Callable[[Link], None] = lambda _: None
@@ -174,18 +159,11 @@ class EpochFollower:
         self._next_request_time = min(self._next_request_time, now.monotonic + CATALOG_MISS_DELAY)
 
     def _watch_relays(self, record: EpochRecord, now: Instant) -> None:
-        """Watch one relay in each part of the fleet. A watched relay stays selected, so a failover opens few links."""
         if (placement := (record.placement_digest, self.host_cluster)) == self._relay_placement:
             return
         self._relay_placement = placement
-        slots = _list_independent_relays(record.epoch, self.host_cluster).tolist()
-        size, remainder = divmod(len(slots), WATCHED_RELAY_COUNT)
-        bounds = (index * size + min(index, remainder) for index in range(WATCHED_RELAY_COUNT + 1))
-        parts = [slots[start:stop] for start, stop in pairwise(bounds) if start < stop]
-        self._relay_slots = {
-            min(self._relay_slots.intersection(part), default=part[int(self.relay_position * len(part))])
-            for part in parts
-        }
+        select = select_lease_relays if self.holds_lease else select_relays
+        self._relay_slots = select(record.epoch, self.host_cluster, self._relay_slots, self.relay_position)
         self.relay_addresses = set(map(record.epoch.get_address, self._relay_slots))
         self.relay_links.set_addresses(self.relay_addresses, now.monotonic)
 

@@ -2,8 +2,8 @@
 
 The *lease* bounds how long a gateway can miss an epoch unknowingly. Placers and relays send each epoch ahead of
 their answer to a ping. A majority of the placers renew the lease, or, so that ingestion outlasts them, a majority of
-the watched relays, which are outside the gateway's failure domains. It runs from the time of the ping, so an answer
-that was buffered during a pause renews nothing.
+the watched relays, which are outside the gateway's failure domains and known to the placers. It runs from the time of
+the ping, so an answer that was buffered during a pause renews nothing.
 """
 
 import logging
@@ -25,6 +25,7 @@ from ridethrough.transport.messages import (
     GatewayHeartbeat,
     GatewayProbe,
     GatewayRefusal,
+    LeaseRequest,
     Message,
     PartitionReport,
     Ping,
@@ -75,7 +76,7 @@ class Membership:
         self._config = config
         self._follower = self.probe.follower
         self.placer_links = self._follower.placer_links
-        self._follower.host_cluster = config.cluster
+        self._follower.host_cluster, self._follower.holds_lease = config.cluster, True
         self._identity: GatewayMember | None = None
         self._addresses: dict[int, str] = {}  # of the gateways that are up, by incarnation
         self._unreachable: dict[int, float] = {}  # by incarnation: when the report expires
@@ -201,7 +202,8 @@ class Membership:
     def _send_ping(self, link: Link, now: float, max_pending_count: int) -> None:
         if len(times := self._ping_times.setdefault(link, [])) < max_pending_count:
             times.append(now)
-            link.send(Ping())
+            request = LeaseRequest(self.owner, self._follower.feed.number, tuple(self._follower.relay_addresses))
+            link.send(Ping() if self.placer_links.get_address(link) is None else request)
 
     def _renew_lease(self, address: str, request_time: float) -> None:
         self._answer_times[address] = request_time

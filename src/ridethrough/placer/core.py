@@ -27,6 +27,7 @@ from ridethrough.placer.epochs.recent_history import RequesterCipher
 from ridethrough.placer.epochs.state import State
 from ridethrough.placer.fleet_time import TimeServer
 from ridethrough.placer.gateways.detector import GatewayDetector
+from ridethrough.placer.gateways.leases import LeaseTable
 from ridethrough.placer.members import PlacerMembers
 from ridethrough.placer.ownership.coordinator import ClaimCoordinator
 from ridethrough.placer.reconciler import Reconciler
@@ -87,7 +88,8 @@ class PlacerCore:
         self.reconciler = Reconciler(
             self.controller, self.detector, self.gateway_detector, self._leadership, self._tasks
         )
-        self._claims = ClaimCoordinator(self.controller, self._tasks)
+        self._leases = self.gateway_detector.leases = LeaseTable(lambda: self.controller.state, self._is_worker_silent)
+        self._claims = ClaimCoordinator(self.controller, self._tasks, self._leases.describe_lease)
         self._heartbeats = HeartbeatSender(network, self.feed, self.election, self.detector)
         self._startup = StartupGuard()
         self._updates = UpdateQueue(self.feed, self.detector.get_link)
@@ -203,7 +205,8 @@ class PlacerCore:
             case messages.ConnectorRequest() if state := self.controller.state:
                 connectors = state.specification.connectors
                 link.send(messages.ConnectorReply(connectors.data if connectors.digest == message.digest else b""))
-            case messages.Ping():  # renews a gateway's lease
+            case messages.LeaseRequest():
+                self._leases.record_request(message, now.monotonic)
                 if link in self.feed.watchers:
                     self.feed.send_update(link)
                 link.send(messages.Pong())
@@ -325,6 +328,9 @@ class PlacerCore:
             self._next_slow_tick_time = now.monotonic + max(SLOW_TICK_INTERVAL, len(agreed.joined) * REVIEW_SECONDS)
             self._run_slow_tick(agreed, now)
         self._claims.advance(blocking_reason is None and agreed.failed.isdisjoint(self.detector.members), now)
+
+    def _is_worker_silent(self, incarnation: int) -> bool:
+        return incarnation in self.detector.suspects or incarnation in self.detector.get_votes().failed
 
     def _run_slow_tick(self, agreed: messages.Votes, now: Instant) -> None:
         if self.election.is_leader and now.monotonic >= self._next_diagnosis_time:

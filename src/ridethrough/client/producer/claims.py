@@ -7,6 +7,7 @@ until the pipeline's next generation. experiments/models/source_fencing.pml chec
 Processes with one `id` are one owner only in succession. One that overlaps an older one becomes another owner.
 """
 
+import logging
 import math
 from collections.abc import Callable
 
@@ -40,6 +41,8 @@ from ridethrough.transport.messages import (
 from ridethrough.transport.node import Instant, Link
 from ridethrough.transport.pool import LinkPool
 
+logger = logging.getLogger(__name__)
+
 RETRY_INTERVAL = 0.2  # of a message to the placers, which a new leader lacks
 MAX_IDLE_TIME = 0.5  # between calls of `advance`, unless the process has stalled
 REFUSAL_PERIOD = 1.0  # after which a refused source is claimed again
@@ -64,6 +67,7 @@ class ClaimTable:
         self._registration_epoch = math.inf  # from which every grant has been preceded by a request to this owner
         self._is_optimistic = self._has_superseded_sources = False
         self._release: Release | None = None
+        self._logged_reasons: set[str] = set()
         self._start_time = self._active_time = math.inf
         self._groups_version: tuple[int, bytes, int] | None = None  # the owner and `_version` that `table` reflects
         self._expiry_ns = 0  # while the release is pending: the start of the first window that is not due
@@ -163,6 +167,10 @@ class ClaimTable:
                 self._registration_epoch = min(self._registration_epoch, message.epoch)
                 self._update_optimism(now)
             case ClaimRefusal() if message.catalog_digest == self.registration.catalog_digest:
+                if message.reason not in self._logged_reasons:
+                    self._logged_reasons.add(message.reason)
+                    details = {"pipeline": self.registration.pipeline, "reason": message.reason}
+                    logger.warning("the placers refused a claim of sources", extra=details)
                 sources = self._holder.convert_to_own(message.sources)
                 rows = self.table.select_rows(sources)
                 sources = sources[(rows["claimed"] == self.table.get_input_index(message.input)) & ~mark_granted(rows)]

@@ -33,6 +33,11 @@ class InputKey(msgspec.Struct, frozen=True):
         """Whether a claim joins the owners that have an equal key, instead of replacing them."""
         return self.is_redundant or self == SHARDED_HTTP
 
+    @property
+    def is_leased(self) -> bool:
+        """Whether its owners acknowledge readings that no other gets, and so only while they have a lease."""
+        return self.kind is InputKind.HTTP and not self.is_redundant
+
 
 SHARDED_HTTP = InputKey(InputKind.HTTP, name="shards")  # of the member gateways, which forward to `Shard.owners`
 EXCLUSIVE_HTTP = InputKey(InputKind.HTTP)  # of one gateway that is no member

@@ -6,6 +6,7 @@ of its shards has another responsive owner with the open windows, so that a fals
 Times are on the observer clock.
 """
 
+import logging
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -17,8 +18,11 @@ from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import Epoch
 from ridethrough.model.epoch.membership import GATEWAY_HEARTBEAT_INTERVAL, GatewayMember
 from ridethrough.model.epoch.owners import Shard
+from ridethrough.placer.gateways.leases import LeaseTable
 from ridethrough.transport.messages import GatewayHeartbeat, GatewayRefusal, Votes
 from ridethrough.transport.node import Link
+
+logger = logging.getLogger(__name__)
 
 SUSPICION_TIMEOUT = 2 * GATEWAY_HEARTBEAT_INTERVAL
 # A heartbeat waits for the gateway's event loop, so the timeout follows the longest recent gap.
@@ -44,6 +48,8 @@ class _Process:
     expected_gap: float = 0.0
     urgent_timeout: float = MIN_TIMEOUT  # the least timeout while it is redundant
     refusal_time: float = -math.inf
+    join_epoch: int = 0  # the first in which this placer has seen it as a member, since it last was none
+    is_retained: bool = False  # it has failed, but must remain a member
     peak_gap: DecayingValue = field(default_factory=lambda: DecayingValue(GAP_HALF_LIFE))
 
     def find_failure_time(self, now: float) -> float:
@@ -61,6 +67,7 @@ class GatewayDetector:
         self.members: dict[int, GatewayMember] = {}  # that are up in the latest epoch, by incarnation
         self.suspects: frozenset[int] = frozenset()  # members that have missed heartbeats, or have failed
         self.relayed_reports: list[GatewayMember] = []  # the other placers' `list_new_reports`
+        self.leases = LeaseTable(lambda: None, lambda _: False)  # replaced by the caller
         self._processes: dict[int, _Process] = {}
         self._incarnations: dict[Link, int] = {}
         self._cluster_workers: dict[str, frozenset[int]] = {}  # of the members' clusters
@@ -105,7 +112,8 @@ class GatewayDetector:
                 self._processes[incarnation].responsive_time, self._removal_time = math.inf, now
         self._processes = {key: item for key, item in self._processes.items() if item.link or key in self.members}
         for incarnation in self.members:
-            self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
+            process = self._processes.setdefault(incarnation, _Process(now + CONNECTION_TIMEOUT))
+            process.join_epoch = process.join_epoch if incarnation in previous else epoch.number
         self._record_shards([shard for item in epoch.ownerships for shard in item.shards], now)
         self._cluster_names, self._epoch_time = frozenset(epoch.cluster_names), now
         self._cluster_workers = {
@@ -145,7 +153,7 @@ class GatewayDetector:
                 process.heard_time == -math.inf
                 or process.has_timed_out(now, self._is_redundant(incarnation))
                 or (workers and workers <= worker_votes.failed)
-            ):
+            ) and not self._check_retention(incarnation):
                 failed.add(incarnation)
         self._failure_times = {
             key: self._failure_times.get(key, self._processes[key].find_failure_time(now)) for key in failed
@@ -165,6 +173,18 @@ class GatewayDetector:
                 self._partners.setdefault(owner, set()).add(partner)
         if (shard_epoch := max((shard.generation for shard in shards), default=0)) > self._shard_epoch:
             self._shard_epoch, self._shard_time = shard_epoch, now
+
+    def _check_retention(self, incarnation: int) -> bool:
+        """Whether a failed member must remain one, because only gateways that it may not know could replace it."""
+        process, member = self._processes[incarnation], self.members[incarnation]
+        join_epoch = min((self._processes[key].join_epoch for key in self.members.keys() - self.suspects), default=0)
+        reason = self.leases.find_removal_refusal(incarnation, join_epoch)
+        others = (item.member for item in self._processes.values() if item is not process and item.link and item.member)
+        is_retained = reason is not None and all(item.http_address != member.http_address for item in others)
+        if is_retained and not process.is_retained:
+            logger.warning("the unreachable gateway %r keeps its shards: it %s", member.name, reason)
+        process.is_retained = is_retained
+        return is_retained
 
     def _is_redundant(self, incarnation: int) -> bool:
         """One that fell silent at a change of the shards may not have sent its snapshots to their second owners."""
@@ -200,4 +220,4 @@ class GatewayDetector:
                 and other.http_address != member.http_address
             ):
                 return f"the gateway at {other.http_address} has the name {member.name!r}; give each its own `name`"
-        return None
+        return self.leases.find_join_refusal(member) if self.members.keys() <= self.suspects else None

@@ -7,6 +7,7 @@ their senders repeat them. Times are on the observer clock.
 import itertools
 import logging
 import math
+from collections.abc import Callable
 from functools import partial
 
 from pyroaring import BitMap
@@ -35,10 +36,14 @@ EPOCH_INTERVAL_PER_PIPELINE = 1.5e-3  # the CPU time that each further pipeline'
 
 
 class ClaimCoordinator:
-    def __init__(self, controller: Controller, tasks: TaskRunner) -> None:
+    def __init__(
+        self, controller: Controller, tasks: TaskRunner, describe_lease: Callable[[int], str | None] = lambda _: None
+    ) -> None:
+        """`describe_lease(owner)` returns why a silent owner may still acknowledge readings."""
         self.is_leader = False  # set by the caller
         self._controller = controller
         self._tasks = tasks
+        self._describe_lease = describe_lease
         self._registry = OwnerRegistry()
         self._successions = SuccessionTable(self._registry)
         self._sequences = itertools.count()
@@ -191,7 +196,8 @@ class ClaimCoordinator:
             draft.add_fences(release.fences, BitMap(range(graph.source_count)) - BitMap().union(*foreign))
             if not release.keeps_sources:
                 draft.release_sources(release.owner)
-        if fence_round and fence_round.decide_claims(draft, self._registry, {item.owner for item in releases}):
+        released = {item.owner for item in releases}
+        if fence_round and fence_round.decide_claims(draft, self._registry, released, self._describe_lease):
             draft.prune_replicas(self._list_dead_owners(draft.ownership, now.monotonic))
         elif draft.ownership == ownership:
             return None

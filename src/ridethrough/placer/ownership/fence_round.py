@@ -1,6 +1,6 @@
 """One batch of a pipeline's claims, and the other owners' answers to it. Performs no I/O and reads no clock."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -110,18 +110,32 @@ class FenceRound:
         timeout = FENCE_TIMEOUT if has_successor else FIRST_GRANT_TIMEOUT
         return all(now >= time + self._timeouts.get(key, timeout) for key, time in silence_times.items())
 
-    def decide_claims(self, draft: OwnershipDraft, registry: OwnerRegistry, released: set[int]) -> bool:
+    def decide_claims(
+        self,
+        draft: OwnershipDraft,
+        registry: OwnerRegistry,
+        released: set[int],
+        describe_lease: Callable[[int], str | None],
+    ) -> bool:
         """Grant what no owner retains, and refuse the rest. Return whether anything was granted."""
         answered = {item.owner for item in self._asked} - {item.owner for item, _ in self._unanswered.values()}
         silent = self._timeouts.keys() - answered - released
         retained = BitMap().union(*(request.sources & reply.retained for request, reply in self._replies))
+        reasons = [(retained, "another input has readings of them in an open window")]
+        leased = BitMap().union(*(group.sources for group in self._ownership.groups if group.input.is_leased))
+        for owner in sorted(silent) if leased else ():
+            if reason := describe_lease(owner):
+                reasons.append((self._ownership.find_sources(owner) & leased, f"their unreachable gateway {reason}"))
         granted = BitMap()
         for claimant, claim, _, contested in self.entries:
             if claim.owner in released:
                 continue
-            if refused := contested & retained:
-                self._refuse_sources(claimant, claim, refused, "another input has readings of them in an open window")
-            if sources := claim.sources - refused:
+            sources = claim.sources
+            for kept, reason in reasons:
+                if refused := contested & kept & sources:
+                    self._refuse_sources(claimant, claim, refused, reason)
+                    sources = sources - refused
+            if sources:
                 draft.grant_claim(replace(claim, sources=sources), silent)
                 granted |= sources
         for request, reply in self._replies:

@@ -9,7 +9,7 @@ from pyroaring import BitMap
 from ridethrough.model.compiled_graph import MAX_LEAD_MS
 from ridethrough.model.epoch.connectors import ConnectorShard
 from ridethrough.model.epoch.membership import LEASE_MS
-from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, InputKey, InputKind, OwnerGroup, Ownership
+from ridethrough.model.epoch.owners import SHARDED_HTTP, Fence, InputKey, OwnerGroup, Ownership
 from ridethrough.transport.messages import Claim
 
 MAX_FENCE_COUNT = 256  # of a pipeline; more are replaced by one that implies them all
@@ -134,8 +134,7 @@ class OwnershipDraft:
 
     def _create_silent_fence(self, group: OwnerGroup, sources: BitMap) -> Fence:
         """An HTTP sender does not repeat what a gateway has acknowledged, unless it sends everything to each."""
-        has_only_copy = group.input.kind is InputKind.HTTP and not group.input.is_redundant
-        start_ns = self._now_ns + (SILENT_ACCEPTANCE_MS + group.max_lead_ms) * 10**6 if has_only_copy else 0
+        start_ns = self._now_ns + (SILENT_ACCEPTANCE_MS + group.max_lead_ms) * 10**6 if group.input.is_leased else 0
         return Fence(sources, 0, start_ns, self._max_sealed_ns, group.input)
 
     def _update(self, groups: Iterable[OwnerGroup], fences: Iterable[Fence] = ()) -> None:

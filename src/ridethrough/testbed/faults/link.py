@@ -30,7 +30,7 @@ _MESSAGE_TRAFFIC: dict[type[messages.Message], Traffic] = {
         (messages.ReportAcknowledgement, messages.HeartbeatRequest, messages.GatewayHeartbeat), Traffic.HEARTBEATS
     ),
     **dict.fromkeys((messages.Forward, messages.ForwardReply, messages.GatewayProbe), Traffic.DATA),
-    messages.PartitionReport: Traffic.DATA,
+    **dict.fromkeys((messages.PartitionReport, messages.LeaseRequest), Traffic.DATA),
     **dict.fromkeys((messages.DataMessage, messages.DeliveryMessage, messages.Ping, messages.Pong), Traffic.DATA),
 }
 

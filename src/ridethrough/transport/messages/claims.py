@@ -73,6 +73,14 @@ class FenceReply(Message, frozen=True):
     fences: tuple[Fence, ...]
 
 
+class LeaseRequest(Message, frozen=True):
+    """From a gateway to a placer, which answers with its epoch and a `Pong`."""
+
+    owner: OwnerId
+    epoch: int  # the latest that the gateway has
+    relay_addresses: Annotated[tuple[str, ...], msgspec.Meta(max_length=8)]  # most of them can renew the lease too
+
+
 class LeafFenceRequest(DataMessage, frozen=True):
     """From an owner whose predecessor has not answered, to a leaf's worker. It answers once it has `epoch`."""
 

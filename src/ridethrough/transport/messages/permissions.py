@@ -10,6 +10,7 @@ from ridethrough.transport.messages.claims import (
     FenceRequest,
     LeafFenceReply,
     LeafFenceRequest,
+    LeaseRequest,
     OwnerConflict,
     Release,
 )
@@ -71,13 +72,13 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     ),
     Role.PRODUCER: (
         *(TimeRequest, Watch, CatalogRequest, RowFrame, Compressed, Ping, LinkReport),
-        *(Claim, Release, FenceReply, LeafFenceRequest),
+        *(Claim, Release, FenceReply, LeafFenceRequest, LeaseRequest),
         *_ENDPOINT_MESSAGES,
     ),
     Role.READER: _SUBSCRIBER_MESSAGES,
     Role.GATEWAY: (
         *(TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward, PartitionReport),
-        *(ConnectorRequest, InputReport),
+        *(ConnectorRequest, InputReport, LeaseRequest),
     ),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
