@@ -70,12 +70,12 @@ a promoted backup replays its log before it answers.
 - **A silent owner's acknowledgements are not protected.** If a Python producer or a stream misses a fence request by 0.2 s (a
   predecessor with another input: 1 s), the successor may cover a window without what the silent one accepted. The model excuses these
   readings. For an unowned source, a cut-off producer stops accepting after 2 s. HTTP gateways have a lease instead, and their successors
-  wait for it.
+  wait for it (bugs/W145). bugs/W78 has the sender's duty, and why no protocol that counts replays can do without it.
 - While a connected owner is silent, a new source loses the windows that began before its grant (bugs/W78).
 - An owner that has registered with a deposed leader, but not yet with the new one, counts as silent.
 - The model assumes that no window is sealed before it starts. After a silent predecessor and a move of the leaf, a window that the
   predecessor had sealed that early may count from the former leaf, although the successor accepts readings of it.
-- Two running producers with one `id` are one owner. Nothing detects that, and the first complete copy counts.
+- Two running producers with one `id` are one owner until a placer has both registrations (bugs/W143).
 - After a silent predecessor, a placement that changed within the window makes that window `late`, even if its leaf did not move.
 - If the placers fail between a fence request and its commit, the predecessor refuses those sources until they return.
 - Taking sources one call at a time from a live producer costs an epoch each. So does each new source of a gateway that is no member,

@@ -53,3 +53,13 @@ and delays every correct sender. The omitted readings are refused as `late`, so 
 `allowed_lateness_ms` avoid it.
 
 **Tests:** `tests/client/producer/test_jumps.py`, and the tests of future timestamps in `tests/client/producer/test_sealing.py`.
+
+## What is promised
+
+A covered window has every *acknowledged* reading. The remaining case acknowledges none of those that it omits, and its input is not merely similar to a correct one, but
+equal: a timestamp of 1,200 ms that arrives at 1,210 ms, followed by readings of 750 and 990 ms, is also a correct source whose two readings are 450 and 210 ms out of order.
+`allowed_lateness_ms` defines that they are `late`, as in every system that seals by event time. Uncovering the window afterwards is impossible once its row has left,
+and sealing later is the same as a greater `allowed_lateness_ms`, which the user can set. So the rule for jumps is a protection beyond the promise, and has no
+guarantee of its own.
+
+The expected failure's input now runs with three values of `allowed_lateness_ms`, in `test_an_irregular_source_s_window_lacks_only_readings_beyond_the_allowed_lateness`.

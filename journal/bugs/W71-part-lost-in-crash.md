@@ -75,3 +75,22 @@ would narrow the first, but leave no time for a failover or a slow operator.
 **Narrowed for watermarks and first windows.** A sender's watermark says nothing about a request that only one replica missed. So the copies of Python producers and
 of `?redundant=true` now wait despite a watermark. Any copy that could wait also does so if it is below its declared rate, which needs no history: the
 replica of [W150](W150-reopened-replica-covers-a-part.md) would have waited. Kafka's and C37.118.2's adapters declare their own gaps, so their watermarks still count.
+
+## What is promised
+
+`redundant` is off by default, and asserts that each replica gets every reading. The design then counts the first sealed copy without a gap, so that a replica's loss
+costs neither an epoch nor a wait. A covered window is one replica's whole copy. So it has every reading that *all* replicas accepted, as with Kafka's `acks=all`, and
+a sender can tell which those are. In each remaining case one replica missed the reading or refused it as `late`.
+
+**No system with these two properties can promise more.** Each case has a second run in which that reading does not exist and the assertion holds:
+
+| Only replica 1 has the reading, and | In the second run | That run must be covered, since |
+|---|---|---|
+| crashes before it seals | the device skips the reading | one replica's crash costs nothing |
+| lags beyond the report time | the same | a lagging replica delays no result beyond that time |
+| replica 0 refuses it as `late` after its result | there is no further reading | a complete copy waits for nobody |
+
+Until the result leaves, the leaf gets the same row in both runs. A wait for every replica would close the last two, but a crashed replica would then cost its windows
+until an epoch removed it, which is what the mode avoids. Gateways without `?redundant=true` do that: a reading is acknowledged once every owner has it.
+
+The four expected failures are now these pairs of runs, in `test_a_window_has_every_reading_that_all_replicas_have_accepted`.

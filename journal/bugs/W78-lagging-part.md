@@ -75,3 +75,24 @@ connection to it. Fencing `max_lead_ms` and the 2 s until its claim is overdue w
 miss a claim that begins later. The expected failure above has this case.
 
 **Tests:** `test_a_first_grant_covers_no_window_with_a_reading_of_an_owner_that_is_cut_off_from_the_leader` and the two after it
+
+## What is promised
+
+A producer's first reading or watermark at a window's start asserts that it gets every later reading. So a sender that leaves a crashed or unreachable producer either
+sends the open windows again or declares a gap. Release 0.2.3 says so, and the design counts a window that an owner has "observed whole, or replayed". A live
+predecessor's fences make a false assertion harmless. Every remaining case has a false assertion *and* a silent predecessor.
+
+**No system that counts replays can detect it.** In run 1, A loses power before it accepts a reading of the window, and B gets the whole window. In run 2, A is cut off
+and accepts one further reading. Every process but A has the same input, so both results are equal, and run 1 must be covered. A could refuse only by waiting for a remote
+answer before each `send` returns: between two answers it cannot tell run 2 from a run without a fault. The unowned case adds nothing: a wait for the grant moves
+the cut to just after it.
+
+**A system that counts no replay could,** with a lease like the gateways'. That is a trade-off, and it was not built:
+
+- The successor of a crashed producer would lose the lease, the commit and `max_lead_ms`: 7 s by default, against none with a replay. Programs of 0.2.3 rely on that replay.
+- Every producer would ping eight servers five times a second, and wait for an answer whenever its caller had blocked the event loop for a second.
+
+A lease without that fence would only shorten the exposure, and leave the sender's duty as it is. Senders that cannot keep it should use HTTP, which has the lease and the fence.
+
+The two expected failures asserted that run 2 is not covered, which contradicts `test_a_successor_replays_the_open_window_of_a_producer_that_has_lost_power_and_is_still_registered`.
+Their schedules now run with each of the two remedies, and as the pair of runs above (`test_no_other_process_can_tell_whether_a_cut_off_producer_has_accepted_a_reading`).

@@ -483,21 +483,40 @@ def test_a_claimant_that_crashes_before_its_grant_fences_its_successor(cluster):
     assert cluster.get_result(1) == ([5], 10.0)
 
 
-OPEN_W78 = pytest.mark.xfail(reason="W78: a cut-off producer learns of no grant", raises=AssertionError, strict=True)
+def cut_off_producer(cluster, is_owner):
+    first = open_owner(cluster, ALL if is_owner else [0])
+    cluster.network.block_routes(cluster.list_routes(first, (*cluster.placers, *cluster.workers)))
+    return first, cluster.open_producer()
 
 
 @pytest.mark.parametrize(
-    ("is_owner", "window"), [(False, 1), pytest.param(False, 3, marks=OPEN_W78), pytest.param(True, 1, marks=OPEN_W78)]
+    ("is_owner", "window", "remedy"),
+    [(False, 1, None), *((*case, remedy) for case in ((False, 3), (True, 1)) for remedy in ("replay", "gap"))],
 )
-def test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted(cluster, is_owner, window):
-    """Window 3 begins after the grant."""
-    first = open_owner(cluster, ALL if is_owner else [0])
-    cluster.network.block_routes(cluster.list_routes(first, (*cluster.placers, *cluster.workers)))
-    second = cluster.open_producer()
-    if (first.send([1], window + 0.1).accepted, second.send([1], window, 10.0).accepted) != (1, 1):
-        pytest.fail("both producers must accept their reading")
+def test_a_covered_window_has_the_readings_that_a_cut_off_producer_has_accepted(cluster, is_owner, window, remedy):
+    """Window 3 begins after the grant. A sender that leaves an unreachable producer must apply one `remedy`."""
+    first, second = cut_off_producer(cluster, is_owner)
+    assert first.send([1], window + 0.1).accepted == second.send([1], window, 10.0).accepted == 1
+    if remedy == "replay":
+        assert second.send([1], window + 0.1).accepted == 1
+    elif remedy == "gap":
+        second.call(second.core.record_gap, cluster.convert_time(window + 0.2), np.array([1]))
     second.set_watermark(window + 1)
-    assert cluster.get_result(window) in (([], 0.0), ([1], 11.0))
+    assert cluster.get_result(window) == (([1], 11.0) if remedy == "replay" else ([], 0.0))
+
+
+@pytest.mark.parametrize(("is_owner", "window"), [(False, 3), (True, 1)])
+def test_no_other_process_can_tell_whether_a_cut_off_producer_has_accepted_a_reading(is_owner, window):
+    """So only the sender knows whether the successor has the whole window. See journal/bugs/W78-lagging-part.md."""
+    outcomes = []
+    for has_reading in (False, True):
+        with run_cluster(rebalance_delay=1000.0) as cluster:
+            first, second = cut_off_producer(cluster, is_owner)
+            assert not has_reading or first.send([1], window + 0.1).accepted == 1
+            assert second.send([1], window, 10.0).accepted == 1
+            second.set_watermark(window + 1)
+            outcomes.append((cluster.get_result(window), [group.sources for group in cluster.get_ownership().groups]))
+    assert outcomes[0] == outcomes[1] and outcomes[0][0] == ([1], 10.0)
 
 
 @pytest.mark.parametrize("keys", [(None, REDUNDANT_HTTP), (REDUNDANT_HTTP, None)])

@@ -128,28 +128,45 @@ def find_window_sum(schedule, window):
     return sums.get(window), sum(compute_value(time_ms) for time_ms in senders.accepted if time_ms // 1000 == window)
 
 
-@pytest.mark.xfail(reason="W71: a crashed replica's readings are unknown", raises=AssertionError, strict=True)
-def test_a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window():
-    actual, accepted = find_window_sum(Schedule(route_lossy(34), {36: [("crash", 1)]}), 3)
-    assert actual in (None, accepted)
-
-
-AFTER_REPORT_TIME = pytest.mark.xfail(reason="W71: the whole copy is too late", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("lost_tick", "lag"),
-    [
-        (30, 2),
-        (34, 1),
-        (39, 2),
-        pytest.param(39, 3, marks=AFTER_REPORT_TIME),
-        pytest.param(39, 7, marks=AFTER_REPORT_TIME),
-    ],
-)
+@pytest.mark.parametrize(("lost_tick", "lag"), [(30, 2), (34, 1), (39, 2)])
 def test_a_window_includes_a_reading_that_one_replica_misses_without_declaring_a_gap(lost_tick, lag):
     actual, accepted = find_window_sum(Schedule(route_lossy(lost_tick, lag=lag)), 3)
     assert actual in (None, accepted)
+
+
+def route_dropout(lost_tick, lag):
+    return lambda tick: {} if tick == lost_tick else {0: 0, 1: lag}
+
+
+def list_counted_rows(senders, window):
+    frames = (frame for frame in senders.list_delivered(RowFrame) if frame.window == WINDOW + window and frame.rows)
+    result = next(item for item in senders.results if item.window_start_ms == 1000 * (WINDOW + window))
+    return bytes(next(frames).rows), result.metrics["value"].sum, result.latency_ms
+
+
+CRASH = {36: [("crash", 1)]}
+# In the first of each pair, only replica 1 accepts one reading of window 3. In the second, that reading does not exist.
+UNEQUAL_COPIES = {
+    "crash": (Schedule(route_lossy(34), CRASH), Schedule(route_dropout(34, 0), CRASH), WHOLE_SUM - 16),
+    **{
+        f"lag_{lag}": (Schedule(route_lossy(39, lag=lag)), Schedule(route_dropout(39, lag)), WHOLE_SUM - 512)
+        for lag in (3, 7)
+    },
+    "late": (
+        Schedule(route_lagging(2), {42: [("queue_reading", index, 3990) for index in range(2)]}),
+        Schedule(route_lagging(2)),
+        WHOLE_SUM,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", UNEQUAL_COPIES)
+def test_a_window_has_every_reading_that_all_replicas_have_accepted(name):
+    """The leaf counts the same row in both runs, and the second must be covered. See journal/bugs/W71-*.md."""
+    *schedules, expected = UNEQUAL_COPIES[name]
+    unequal, equal = (Senders(schedule, is_redundant=True).run_schedule() for schedule in schedules)
+    assert len(unequal.accepted - equal.accepted) == 1 and equal.get_sums()[3] == expected
+    assert list_counted_rows(unequal, 3) == list_counted_rows(equal, 3)
 
 
 @pytest.mark.parametrize(("lost_tick", "fields"), [(30, {}), (34, {}), (39, {}), (39, RATED)])
@@ -170,15 +187,6 @@ def test_a_window_is_covered_at_the_report_time_if_every_replica_misses_the_same
     senders = Senders(Schedule(lambda tick: {} if tick == 34 else route_both(tick)), is_redundant=True).run_schedule()
     assert senders.get_sums() == dict.fromkeys(range(1, 7), WHOLE_SUM) | {3: WHOLE_SUM - 16}
     assert [round(result.latency_ms) for result in senders.results][:4] == [160, 160, 450, 160]
-
-
-@pytest.mark.xfail(reason="a late refusal does not withdraw a sealed copy", raises=AssertionError, strict=True)
-def test_a_window_includes_a_reading_that_one_replica_accepts_and_another_refuses_as_late():
-    """Both get every reading. The extra one follows the reading that seals its window only at replica 0."""
-    actual, accepted = find_window_sum(
-        Schedule(route_lagging(2), {42: [("queue_reading", index, 3990) for index in range(2)]}), 3
-    )
-    assert actual in (None, accepted)
 
 
 def test_a_replay_to_a_failed_leaf_s_successor_is_delivered_at_once():

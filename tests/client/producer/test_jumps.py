@@ -124,10 +124,14 @@ def test_a_wrong_timestamp_of_an_irregular_source_costs_only_readings_that_are_r
         assert list_covered_counts(sealer.collect_sealed(START + 3.5)[0]) == [position]
 
 
-@pytest.mark.xfail(reason="W3: an irregular source has no usual interval", raises=AssertionError, strict=True)
-def test_a_wrong_timestamp_of_an_irregular_source_truncates_no_window():
-    covered = run_sender([(1200, 0), (1200, 700), (1210, 1200), (1220, 750), (1220, 990), (1300, 1300)])
-    assert covered.get(0, (4,))[0] == 4
+@pytest.mark.parametrize(("lateness_ms", "late_count"), [(100, 2), (200, 2), (210, 0)])
+def test_an_irregular_source_s_window_lacks_only_readings_beyond_the_allowed_lateness(lateness_ms, late_count):
+    """Whether 1200 is wrong or merely precedes two delayed readings, the input is the same."""
+    sealer = Sealer(lateness_ms)
+    arrivals = (1200, 0), (1200, 700), (1210, 1200), (1220, 750), (1220, 990), (1300, 1300)
+    reports = [sealer.send_readings([0], [time], [1], wall_time=START + arrival / 1000) for arrival, time in arrivals]
+    assert sum(report.late for report in reports) == late_count
+    assert list_covered_counts(sealer.collect_sealed(START + 1.3)[0]) == [4 - late_count]
 
 
 @pytest.mark.parametrize("wrong_ms", [1110, 4100])
