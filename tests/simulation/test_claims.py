@@ -86,6 +86,7 @@ def test_a_successor_covers_the_open_window_of_a_crashed_producer_by_replaying_i
     second = cluster.open_producer()
     assert second.send([0], 1.0).accepted == 1
     epoch_count = cluster.count_ownership_epochs()
+    cluster.run_for(0.03)  # `send` has waited only for the answer of its source's leaf
     for source in ALL[1:]:  # the first claim has released them all
         assert second.call(second.core.claim_sources, np.array([source]))
         assert second.send([source], 1.0).accepted == 1
