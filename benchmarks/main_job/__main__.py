@@ -41,6 +41,7 @@ def parse_arguments(arguments):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workload", choices=WORKLOADS)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the sources, operators and clusters")
     parser.add_argument("--utilization", type=float, default=0.7)
     parser.add_argument("--aggregates-only", action="store_true", help="omit the classifiers")
     parser.add_argument("--standby-epoch", choices=("auto", "always", "never"), default="auto")
@@ -60,7 +61,8 @@ def parse_arguments(arguments):
 def main():
     separator = [*sys.argv, "--"].index("--")
     arguments, options = parse_arguments(sys.argv[1:separator]), sys.argv[separator + 1 :]
-    pipeline, inventory = WORKLOADS[arguments.workload](arguments.seed, utilization=arguments.utilization)
+    make_workload = WORKLOADS[arguments.workload]
+    pipeline, inventory = make_workload(arguments.seed, scale=arguments.scale, utilization=arguments.utilization)
     pipeline = replace(pipeline, standby_epoch=arguments.standby_epoch)
     if arguments.aggregates_only:
         pipeline = keep_aggregates(pipeline)

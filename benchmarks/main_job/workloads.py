@@ -13,7 +13,7 @@ WIDE_METRICS = tuple(f"channel-{index:02d}" for index in range(16))
 
 def make_reference(seed, scale=1, **options):
     sizes = {"source_count": 40_000, "readings_per_second": 2_000_000, "operator_count": 3000, "cluster_count": 60}
-    return make_grid_workload(seed, **{name: size * scale for name, size in sizes.items()} | options)
+    return make_grid_workload(seed, **{name: round(size * scale) for name, size in sizes.items()} | options)
 
 
 def assign_rates(pipeline, seed, frame_rates, shares):
@@ -34,9 +34,9 @@ def make_fastest(seed, **options):
     return replace(assign_rates(pipeline, seed, (50.0,), (1.0,)), window_ms=20, deadline_ms=100), inventory
 
 
-def make_wide(seed, **options):
+def make_wide(seed, scale=1, **options):
     """10,000 PMUs of 8 to 16 metrics, at 10 million readings/s. Each area is an output too."""
-    pipeline, inventory = make_reference(seed, source_count=10_000, **options)
+    pipeline, inventory = make_reference(seed, scale, source_count=round(10_000 * scale), **options)
     pipeline = assign_rates(pipeline, seed, WIDE_FRAME_RATES, WIDE_FRAME_RATE_SHARES)
     counts = np.random.default_rng([seed, 1]).integers(8, 17, len(pipeline.sources)).tolist()
     sources = tuple(replace(s, metrics=WIDE_METRICS[:count]) for s, count in zip(pipeline.sources, counts, strict=True))
@@ -46,8 +46,8 @@ def make_wide(seed, **options):
     return replace(pipeline, window_ms=100, deadline_ms=250, **fields), inventory
 
 
-def make_tenfold(seed, **options):
-    return make_reference(seed, scale=10, **options)
+def make_tenfold(seed, scale=1, **options):
+    return make_reference(seed, scale=10 * scale, **options)
 
 
 def keep_aggregates(pipeline):
