@@ -15,7 +15,7 @@ from ridethrough.transport.delivery.envelope import create_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
 from ridethrough.transport.delivery.peer import SAMPLE_COUNT
 from ridethrough.transport.delivery.rerouter import REPAIR_DELAY
-from ridethrough.transport.delivery.sender import MAX_STARVATION
+from ridethrough.transport.delivery.sender import LOSSY_REQUEST_COUNT, MAX_STARVATION
 from ridethrough.transport.messages import (
     Acknowledgement,
     AcknowledgementRequest,
@@ -302,6 +302,30 @@ def test_after_a_useful_copy_every_frame_has_a_request():
     mesh.sent_counts.clear()
     send_fast_windows(mesh, 20)
     assert mesh.sent_counts[0, AcknowledgementRequest] == 20
+
+
+def test_a_sender_of_many_frames_returns_to_the_rate_limit_soon_after_a_useful_copy():
+    mesh = start_fast_mesh()
+    mesh.delays[0, 1] = 0.2
+    send_fast_windows(mesh, 2)
+    mesh.delays.clear()
+    for window in range(LOSSY_REQUEST_COUNT):  # for 30 s
+        mesh.send_window(window, 0.025, lifetime=0.25)
+    mesh.sent_counts.clear()
+    send_fast_windows(mesh, 20)
+    assert mesh.sent_counts[0, AcknowledgementRequest] <= 5
+
+
+def test_a_copy_that_overtakes_the_handshakes_of_a_link_does_not_raise_the_rate_of_requests():
+    mesh = start_fast_mesh()
+    mesh.delays[0, 2] = 0.2
+    mesh.sender.endpoint.send("localhost:2", make_partials(1), mesh.time, mesh.time + 1)
+    mesh.run_for(0.195)
+    assert mesh.nodes[2].windows and not mesh.sender.endpoint.has_unacknowledged_frames
+    mesh.run_for(1)
+    mesh.sent_counts.clear()
+    send_fast_windows(mesh, 20)
+    assert mesh.sent_counts[0, AcknowledgementRequest] <= 5
 
 
 def test_the_schedule_follows_the_round_trip_but_not_a_short_overload():

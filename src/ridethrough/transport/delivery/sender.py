@@ -24,7 +24,8 @@ from ridethrough.transport.node import Link, MeteredLink
 
 REQUEST_BURST = 3  # so that each of a long window's few frames has its own request
 MAX_UNREQUESTED_BYTES = 256 << 10  # beside which a request costs little; senders limit their unconfirmed bytes
-LOSSY_PERIOD = 60.0  # seconds after a useful copy in which requests have no rate limit, as further losses are likely
+# After a useful copy, this many requests have no rate limit, as further losses are likely. They last a worker a minute.
+LOSSY_REQUEST_COUNT = 1200
 MAX_STARVATION = 2.0  # seconds for which a link may wait behind others on a full uplink; TCP repeats a SYN after 1 s
 SATURATION_HOLD_FACTOR, MAX_SATURATION_HOLD = 5, 3.0  # times the overdue transfer, and seconds; see journal/bugs/H45
 
@@ -47,7 +48,8 @@ class FrameSender:
         self._due_times: dict[Peer, float] = {}
         self._next_time = math.inf
         self._waiting_count = 0  # of the peers with an unanswered request on their direct link
-        self._lossy_until = self._saturated_until = -math.inf
+        self._unlimited_request_count = 0
+        self._saturated_until = -math.inf
 
     def remove_peer(self, peer: Peer) -> None:
         self._clear_request(peer)
@@ -65,8 +67,8 @@ class FrameSender:
             peer.outage = None
             if not request.frames or request.frames[-1].is_pending:  # unless a copy was faster, as after a loss
                 self._requests.record_round_trip(peer.round_trip, request, now)
-        elif self._rerouter.record_answer(request, forwarder, now):
-            self._lossy_until = now + LOSSY_PERIOD
+        elif self._rerouter.record_answer(request, forwarder, now) and peer.round_trip.samples:  # else it is opening
+            self._unlimited_request_count = LOSSY_REQUEST_COUNT
         peer.record_answer(now)
         self.ready_peers[peer] = None
         for frame in request.frames:
@@ -123,7 +125,7 @@ class FrameSender:
 
     def _find_request_time(self, peer: Peer, now: float) -> float:
         is_urgent = peer.request_time == -math.inf or peer.unrequested_bytes >= MAX_UNREQUESTED_BYTES
-        if is_urgent or peer.outage is not None or now < self._lossy_until:
+        if is_urgent or peer.outage is not None or self._unlimited_request_count > 0:
             return now
         if hold := self._requests.schedule.request_hold:  # it follows a frame, unless the frames have ended
             return now if peer.request_time <= now == peer.used_at else peer.used_at + hold
@@ -136,6 +138,7 @@ class FrameSender:
         request = peer.request = self._requests.add_request(peer, peer.unrequested, now)
         peer.unrequested, peer.unrequested_bytes, peer.write_time = [], 0, math.inf
         self._waiting_count += 1
+        self._unlimited_request_count -= 1
         is_shared = peer.round_trip.is_stable and type(peer.destination) is str and not self._rerouter.is_client
         link.send(AcknowledgementRequest(request.sequence, peer.round_trip.minimum if is_shared else 0.0))
         return request
