@@ -14,11 +14,11 @@ from ridethrough.transport.tls_transport import TlsTransport
 
 
 class End:
-    def __init__(self, context, hostname=None):
+    def __init__(self, context, hostname=None, **options):
         self.output, self.received, self.protocol = bytearray(), bytearray(), mock.Mock(asyncio.Protocol)
         self.protocol.data_received.side_effect = self.received.extend
         self.socket = mock.Mock(asyncio.Transport, write=self.output.extend, is_closing=lambda: False)
-        self.tls = TlsTransport(self.protocol, context, hostname)
+        self.tls = TlsTransport(self.protocol, context, hostname, **options)
         self.tls.connection_made(self.socket)
 
     def transfer_output(self, receiver, segment_bytes=1 << 20):
@@ -28,11 +28,16 @@ class End:
             receiver.tls.data_received(data[start : start + segment_bytes])
 
 
-def connect_ends(directory, hostname="localhost"):
-    """The client's last handshake message is still in its output."""
+def create_ends(directory, hostname="localhost", **client_options):
     files = ensure_credentials(directory).issue_certificate(Authority.CLUSTER, "host", ["localhost"], directory)
     config = ClientConfig(placers=(), token="test-token", tls=TlsConfig(*files))
-    client, server = End(create_client_context(config), hostname), End(create_server_context(config, "localhost"))
+    client = End(create_client_context(config), hostname, **client_options)
+    return client, End(create_server_context(config, "localhost"))
+
+
+def connect_ends(directory, hostname="localhost"):
+    """The client's last handshake message is still in its output."""
+    client, server = create_ends(directory, hostname)
     client.transfer_output(server)
     server.transfer_output(client)
     return client, server
@@ -48,6 +53,24 @@ async def test_every_byte_arrives_without_further_input_however_the_stream_is_sp
         assert expected[-64:] not in client.output
         client.transfer_output(server, segment_bytes)
         assert server.received == expected
+
+
+async def test_a_deferred_handshake_makes_progress_only_in_its_steps_and_keeps_the_order_of_the_input(tmp_path):
+    steps = []
+    client, server = create_ends(tmp_path, schedule_step=steps.append)
+    assert not client.output
+    steps.pop()()
+    client.transfer_output(server)
+    server.transfer_output(client, 500)
+    assert len(steps) > 1 and not client.output
+    steps.pop(0)()
+    await client.tls.wait_for_handshake()
+    client.transfer_output(server)
+    server.tls.write(b"frame")
+    server.transfer_output(client)
+    for step in steps:
+        step()
+    assert client.received == b"frame" and client.protocol.connection_made.call_count == 1
 
 
 async def test_an_altered_record_aborts_the_connection(tmp_path):

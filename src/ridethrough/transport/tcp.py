@@ -41,6 +41,7 @@ from ridethrough.transport.messages import (
 )
 from ridethrough.transport.node import CONNECT_TIMEOUT, Instant, Node, NodeFailure, ProtocolError
 from ridethrough.transport.refusals import RefusalLog
+from ridethrough.transport.step_queue import StepQueue
 from ridethrough.transport.tls import (
     ClientCertificates,
     check_encryption,
@@ -360,6 +361,8 @@ class TcpNetwork:
         self.clock = FleetClock()  # a client replaces it before `start`, to share one among its networks
         self.failure: asyncio.Future[None] = self.loop.create_future()  # holds an exception from `Node.advance`
         self._connect_tasks: set[asyncio.Task[None]] = set()
+        # A gateway opens hundreds of links at once. Their handshakes would otherwise delay its heartbeats and its rows.
+        self._handshake_steps = StepQueue()
         self._unflushed: dict[TcpLink, None] = {}
         self._is_running = False
         self._is_advance_scheduled = False
@@ -491,7 +494,8 @@ class TcpNetwork:
             async with asyncio.timeout(CONNECT_TIMEOUT):
                 connection = await link.connect_socket(host, port)
             _configure_socket(connection, KEEPALIVE_IDLE_S)
-            protocol = link if self.client_context is None else TlsTransport(link, self.client_context, host)
+            context, add_step = self.client_context, self._handshake_steps.add_step
+            protocol = link if context is None else TlsTransport(link, context, host, add_step)
             await self.loop.create_connection(lambda: protocol, sock=connection)
             if isinstance(protocol, TlsTransport):
                 async with asyncio.timeout(HANDSHAKE_TIMEOUT):

@@ -5,7 +5,10 @@ with an exception. A worker has dozens of links that carry one small record at a
 """
 
 import asyncio
+import operator
 import ssl
+from collections.abc import Callable
+from functools import partial
 from typing import Any, cast
 
 RECORD_BYTES = 1 << 14  # the largest plaintext of a TLS record; a `MemoryBIO` never shrinks, so it gets no more at once
@@ -16,13 +19,20 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
     """The protocol of a plain transport, and the transport of `protocol` once `handshake` has completed.
 
     `server_hostname` is None on the accepting end. The frames have lengths, so a close needs no `close_notify` alert.
+    `schedule_step` runs each step of the handshake, and may defer it.
     """
 
     _transport: asyncio.Transport
 
-    def __init__(self, protocol: asyncio.Protocol, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+    def __init__(
+        self,
+        protocol: asyncio.Protocol,
+        context: ssl.SSLContext,
+        server_hostname: str | None = None,
+        schedule_step: Callable[[Callable[[], None]], None] = operator.call,
+    ) -> None:
         self.handshake: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        self._protocol = protocol
+        self._protocol, self._schedule_step = protocol, schedule_step
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self._session = context.wrap_bio(self._incoming, self._outgoing, server_hostname is None, server_hostname)
         self._is_established = self._is_closing = False
@@ -38,9 +48,13 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._continue_handshake()
+        self._schedule_step(self._continue_handshake)
 
     def data_received(self, data: bytes) -> None:
+        if data and not self._is_established and not self._is_closing:
+            self._incoming.write(data)
+            self._schedule_step(partial(self.data_received, b""))
+            return
         if len(data) > RECORD_BYTES:
             parts = [self._decrypt(data[start : start + RECORD_BYTES]) for start in range(0, len(data), RECORD_BYTES)]
             plaintext = b"".join(parts)
@@ -99,7 +113,7 @@ class TlsTransport(asyncio.Protocol, asyncio.Transport):
         return self._transport.get_extra_info(name, default)
 
     def _continue_handshake(self) -> None:
-        if self.handshake.done():  # it has failed or was cancelled
+        if self.handshake.done() or self._transport.is_closing():  # it has failed or was cancelled
             return
         try:
             self._session.do_handshake()
