@@ -132,7 +132,7 @@ class ClaimTable:
         """Record the connector shard of each source, or 0. The placers then move the sources with their shards."""
         previous, self.table.rows["shard"][sources] = self.table.rows["shard"][sources], shards
         if (self.table.rows["shard"][sources] != previous).any():
-            self._update_bindings()
+            self._update_bindings(sources.astype(np.int64))
             self._schedule_claims()
 
     def is_waiting(self, sources: IndexArray, key: InputKey, now: float) -> bool:
@@ -255,7 +255,7 @@ class ClaimTable:
             table["is_member"][sources] = owner in group.owners or not group.owners
             if is_first_view and group.owners == (owner,) and not group.input.is_shared:  # of an earlier process
                 self.fences.inherit_group(group, sources, now)
-        self._update_bindings()
+        self._update_bindings(np.flatnonzero((table["shard"] != 0) | table["needs_binding"]))
         self._withdraw_moved_claims(now)
         is_granted = mark_granted(table)
         lost = np.flatnonzero(table["was_granted"] & ~is_granted)
@@ -278,12 +278,12 @@ class ClaimTable:
         is_settled &= table["unconfirmed_ns"] <= table["confirmed_ns"]
         self._update_acceptance(np.flatnonzero(is_claimed & ~is_settled), now)
 
-    def _update_bindings(self) -> None:
-        table = self.table.rows
-        table["needs_binding"] = table["shard"] != 0
-        for group in self._ownership.groups if table["needs_binding"].any() else ():
-            if group.shards:
-                sources = self._holder.convert_to_own(group.sources)
+    def _update_bindings(self, changed: IntArray) -> None:
+        table, selected = self.table.rows, self._holder.convert_to_pipeline(changed)
+        table["needs_binding"][changed] = table["shard"][changed] != 0
+        for group in self._ownership.groups:
+            if group.shards and group.sources.intersect(selected):
+                sources = self._holder.convert_to_own(group.sources & selected)
                 table["needs_binding"][sources[(table["shard"][sources, None] == group.shards).any(axis=1)]] = False
 
     def _withdraw_moved_claims(self, now: Instant) -> None:
