@@ -244,3 +244,13 @@ def test_at_a_short_deadline_a_brief_lag_sheds_only_a_saturated_gateway(utilizat
         controller.close_interval(index * 0.1 * utilization, index * 0.1, controller.budget)
         budgets.append(controller.budget)
     assert (min(budgets) < 1) == expects_shedding
+
+
+@pytest.mark.parametrize(("discounted_share", "expects_shedding"), [(0.0, True), (0.1, True), (0.5, False)])
+def test_the_handshakes_of_a_takeover_are_no_reason_to_shed(discounted_share, expects_shedding):
+    controller = OverloadController(0.0, 0.0)
+    for index, lag_s in enumerate([0.03] * 8 + [0.6] * 15, 1):
+        controller.record_batch(1000, lag_s, 1.0)
+        controller.discount_work(0.2 * discounted_share)
+        controller.close_interval(index * 0.2, index * 0.2, controller.budget)
+    assert (controller.budget < 1) == expects_shedding

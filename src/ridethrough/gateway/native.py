@@ -14,6 +14,7 @@ from ridethrough.solver.jit import compile_inline
 _ADDRESS = types.intp
 BLOCK_SIZE = 64
 _recv: Any = types.ExternalFunction("recv", types.intp(types.intc, _ADDRESS, types.intp, types.intc))
+_send: Any = types.ExternalFunction("send", types.intp(types.intc, _ADDRESS, types.intp, types.intc))
 _DONTWAIT = int(socket.MSG_DONTWAIT)
 _memmove: Any = types.ExternalFunction("memmove", _ADDRESS(_ADDRESS, _ADDRESS, types.intp))
 
@@ -32,6 +33,12 @@ def copy_bytes(target: NDArray[np.uint8], target_start: int, data: NDArray[np.ui
 def receive_bytes(descriptor: int, target: NDArray[np.uint8], start: int, size: int) -> int:
     """Return the count of bytes read from a socket: 0 at its end, and -1 if none is ready or after an error."""
     return int(_recv(descriptor, get_address(target, start), size, _DONTWAIT))
+
+
+@compile_inline
+def send_bytes(descriptor: int, data: NDArray[np.uint8], start: int, size: int) -> int:
+    """Return the count of bytes written to a socket, or -1 if its buffer is full or after an error."""
+    return int(_send(descriptor, get_address(data, start), size, _DONTWAIT))
 
 
 def _define_load(_: Any, address: Any) -> tuple[Any, Any]:

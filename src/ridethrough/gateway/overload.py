@@ -94,12 +94,17 @@ class OverloadController:
         self._lag_sum += reading_count * lag_s
         self._tolerated_lag_sum += reading_count * min(lag_s, MAX_SENDER_LAG_SHARE * deadline_s)
 
+    def discount_work(self, seconds: float) -> None:
+        """Do not count work that ends by itself and yields to the input as a reason to start shedding."""
+        if self.budget == 1:
+            self._busy_seconds += seconds
+
     def close_interval(self, busy_seconds: float, now: float, admitted_share: float, may_admit: bool = True) -> None:
         """`admitted_share` is the part of the offered load that the current selection costs.
 
         `may_admit` is False while a readmitted stream has not caught up: its work is not measured until then.
         """
-        duration_s, busy_s = now - self._start_time, busy_seconds - self._busy_seconds
+        duration_s, busy_s = now - self._start_time, max(busy_seconds - self._busy_seconds, 0.0)
         if not self._reading_count:  # the interval continues
             if duration_s > HORIZON * self.interval_s:
                 self.budget = self.capacity = 1.0

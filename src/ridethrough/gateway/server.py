@@ -1,6 +1,7 @@
 """The gateway process: a client of the cluster with protocol adapters and an HTTP server."""
 
 import asyncio
+import gc
 import logging
 import signal
 import time
@@ -292,4 +293,5 @@ def run_gateway(read_config: Callable[[], GatewayConfig]) -> None:
     with fork_sidecars({f"{name}-outputs": partial(create_output_application, shared_config)}, {}) as [sidecar]:
         _require_formats(config)  # reports a missing extra at the start
         load_kernels()
+        gc.set_threshold(700, 10, 100)  # with 19,000 devices, a full collection stalls the event loop for 0.1 s
         run_process(name, serve_gateway)

@@ -47,7 +47,8 @@ def make_input(sources, metrics=("value",), name="grid", **fields):
         "required_metrics": np.ones((len(sources), len(metrics)), np.bool_),
         "submit_readings": submit_readings,
     }
-    defaults |= {key: Mock() for key in ("count_readings", "declare_gap", "set_watermarks", "record_lag", "producer")}
+    mocked = "count_readings", "declare_gap", "set_watermarks", "record_lag", "producer", "overload"
+    defaults |= {key: Mock() for key in mocked}
     return SimpleNamespace(**defaults | fields)
 
 

@@ -178,3 +178,15 @@ def test_polls_are_dense_only_around_a_window_end(window_s, max_count):
     while times[-1] < window_s:
         times.append(times[-1] + compute_poll_delay(times[-1], window_s, 0.02, 0.1))
     assert times[1] <= 0.0211 and times[-1] == pytest.approx(window_s + 0.001) and len(times) <= max_count + 1
+
+
+@pytest.mark.parametrize(("now_ms", "expected_devices"), [(1001, [1, 2]), (1049, [1, 2]), (1051, []), (901, [0])])
+def test_a_device_is_awaited_from_the_end_of_its_unfinished_window_until_the_report_time(now_ms, expected_devices):
+    pipeline = make_input(
+        "a", read_time_ns=lambda: now_ms * 10**6, graph=SimpleNamespace(window_ms=100, deadline_ms=110)
+    )
+    config = PmuConfig(address="127.0.0.1:1", id_code=1, pipeline="grid", channels=CHANNELS)
+    feed, _ = make_feed(pipeline, [config] * 5)
+    feed.decoder.devices["previous_ns"] = np.array([860, 880, 960, 980, 950]) * 10**6
+    feed.decoder.devices["period_ns"] = np.array([20, 20, 20, 20, 0]) * 10**6
+    assert np.flatnonzero(feed.mark_awaited_devices()).tolist() == expected_devices

@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from itertools import islice
 
 import numpy as np
@@ -26,12 +27,14 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.model.arrays import NO_INDICES, BoolArray, IntArray
 from ridethrough.model.data.result import Result
 from ridethrough.model.epoch.connectors import ShardReport
+from ridethrough.model.window_schedule import TIMER_RESOLUTION
 
 MIN_POLL_INTERVAL_S, MAX_POLL_INTERVAL_S = 0.02, 0.1
 _READS_PER_SECOND = 20_000  # above this, the poll interval grows
 _MAX_DEADLINE_SHARE, _MAX_BUSY_INTERVAL_S = 0.4, 0.4  # for the interval while handshakes wait; otherwise half of it
 _SOCKETS_PER_BATCH = 2000
 _HANDSHAKE_INTERVAL_S = 0.005  # between the reads of connections that await their configuration
+_COMPLETION_INTERVAL_S = 0.002  # between the reads of devices whose last frame of an ended window is awaited
 _MAX_HANDSHAKE_COUNT = 1024  # the latest ones; an earlier device that has not answered is read with all others
 _MAX_DEFERRAL_S = 2.0  # of the first frames of started devices, while other devices wait to be connected
 _CHECK_INTERVAL_S = 0.5
@@ -105,17 +108,20 @@ class DeviceAdapter:
     def close(self) -> None:
         self.set_devices({})
         self._connections.close()
+        self._receiver.close()
 
     async def run(self) -> None:
         """Connect and poll until cancelled. Between the polls, each iteration takes a short step of the handshakes."""
         poll_time = next_check_time = 0.0
         burst_time, interval_s = math.inf, MIN_POLL_INTERVAL_S  # since when attempts have been queued
+        completion_time = math.inf  # of the next read of the awaited devices
         receiver, connections, starting = self._receiver, self._connections, NO_INDICES.copy()
         while True:
             if not receiver.feeds:
                 self._has_changed.clear()
                 await self._has_changed.wait()
-            connections.advance(now := time.monotonic())
+            with self._discount_handshakes():
+                connections.advance(now := time.monotonic())
             burst_time = min(burst_time, now) if connections.has_queued_attempts else math.inf
             if now >= next_check_time:
                 next_check_time = now + _CHECK_INTERVAL_S
@@ -125,14 +131,20 @@ class DeviceAdapter:
                 others = await self._poll_streaming_devices(now)
                 poll_time, starting = now, starting if len(starting) else others
                 interval_s = self._compute_interval(time.monotonic() - now)
+            elif now >= completion_time:
+                await self._read_devices(receiver.list_awaited_devices(), due_time)
             elif unconfigured := receiver.unconfigured:
                 latest = np.fromiter(islice(reversed(unconfigured), _MAX_HANDSHAKE_COUNT), np.int64)
-                await self._read_devices(latest, due_time)
+                with self._discount_handshakes():
+                    await self._read_devices(latest, due_time)
             if len(starting) and not burst_time <= now < burst_time + _MAX_DEFERRAL_S:
-                count = receiver.receive_batch(starting[:_SOCKETS_PER_BATCH])
+                with self._discount_handshakes():
+                    count = receiver.receive_batch(starting[:_SOCKETS_PER_BATCH])
                 receiver.check_silence(starting[:count], now)
                 starting = starting[count:]
-            delay_s = poll_time + interval_s - time.monotonic()
+            if poll_time == now or now >= completion_time:
+                completion_time = self._find_completion_time()
+            delay_s = min(poll_time + interval_s, completion_time + TIMER_RESOLUTION) - time.monotonic()
             if connections.is_connecting or receiver.unconfigured:
                 delay_s = min(delay_s, _HANDSHAKE_INTERVAL_S)
             await asyncio.sleep(0 if connections.has_queued_attempts or len(starting) else delay_s)
@@ -186,6 +198,14 @@ class DeviceAdapter:
         self._applied_shedding = []
         self._has_changed.set()
 
+    @contextmanager
+    def _discount_handshakes(self) -> Iterator[None]:
+        """Shedding would close devices, and each would then need another handshake."""
+        start_time = time.monotonic()
+        yield
+        for feed in islice(self._receiver.feeds.values(), 1):  # the pipelines share one controller
+            feed.pipeline.overload.discount_work(time.monotonic() - start_time)
+
     async def _read_devices(self, indices: IntArray, end_time: float = math.inf) -> None:
         """No further batch starts after the monotonic `end_time`."""
         while len(indices := indices[self._receiver.receive_batch(indices[:_SOCKETS_PER_BATCH]) :]):
@@ -204,6 +224,11 @@ class DeviceAdapter:
         for feed in receiver.feeds.values():
             feed.stream.poll_duration_s = time.monotonic() - start_time
         return others
+
+    def _find_completion_time(self) -> float:
+        """A window's rows wait for its last frames, so the devices that have not sent those are read more often."""
+        count = len(self._receiver.list_awaited_devices())
+        return time.monotonic() + max(_COMPLETION_INTERVAL_S, count / _READS_PER_SECOND) if count else math.inf
 
     def _compute_max_interval(self) -> float:
         """Return the poll interval while handshakes wait, which get the time that rarer polls save."""

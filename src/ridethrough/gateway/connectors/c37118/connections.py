@@ -195,6 +195,7 @@ class ConnectionManager:
             else:  # the selector forgets the socket when it is closed
                 connected, attempts.socket, attempts.sequence = attempts.socket, None, 0
                 self._receiver.add_connection(attempts.device, connected)
+        self._receiver.flush_commands()
 
     def _abort_attempt(self, attempts: _Attempts) -> None:
         if attempts.socket is not None:

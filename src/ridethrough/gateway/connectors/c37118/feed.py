@@ -17,6 +17,7 @@ from ridethrough.gateway.metrics import GatewayMetrics
 from ridethrough.gateway.report_health import record_report
 from ridethrough.model.arrays import BoolArray, IntArray, compute_offsets
 from ridethrough.model.epoch.owners import InputKey, InputKind
+from ridethrough.model.window_schedule import WindowSchedule
 
 _INPUT = InputKey(InputKind.C37118, is_redundant=True)  # every gateway that has a station's stream is its replica
 _FIXED_COST = 0.7  # see `InputStream.fixed_cost`, and journal/bugs/H11-*.md for its measurement
@@ -93,6 +94,20 @@ class PipelineFeed:
         offsets = compute_offsets(is_field_admitted.astype(np.int64))
         is_admitted: BoolArray = offsets[table["field_end"]] > offsets[table["field_start"]]
         return is_admitted
+
+    def mark_awaited_devices(self) -> BoolArray:
+        """Mark the devices that have begun the window that has just ended, but have not sent its last frame.
+
+        After the window's report time, such a device is late or silent, and no longer awaited.
+        """
+        graph, table, now_ns = self.pipeline.graph, self.decoder.devices, self.pipeline.read_time_ns()
+        schedule, window_ns = WindowSchedule(graph.window_ms, graph.deadline_ms), graph.window_ms * 10**6
+        window = now_ns // window_ns - 1
+        if now_ns / 1e9 >= schedule.get_report_time(window):
+            return np.zeros(len(table), np.bool_)
+        next_ns = table["previous_ns"] + table["period_ns"]
+        is_awaited: BoolArray = (next_ns // window_ns == window) & (table["period_ns"] > 0)
+        return is_awaited
 
     def decode_frames(self, data: ByteArray, frames: IntArray, last_device: Device) -> None:
         """Decode verified data frames, for `submit_readings`. Each row is a device's index and a frame's offset."""

@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ridethrough.gateway.connectors.c37118 import commands
 from ridethrough.gateway.connectors.c37118.devices import PROTOCOL, Device, DeviceLog
 from ridethrough.gateway.connectors.c37118.feed import PipelineFeed
 from ridethrough.gateway.connectors.c37118.frames import Command, Configuration, FrameError, encode_command
@@ -49,7 +50,7 @@ class FrameReceiver:
         # Gets a device whose connection has ended, the cause, and whether it had sent its configuration.
         self.on_close: Callable[[Device, str, bool], None] = lambda *_: None
         self._metrics, self._log, self._read_time = metrics, log, read_time
-        self._poller = SocketPoller(0)
+        self._poller, self._writer = SocketPoller(0), commands.CommandWriter()
         self._commanded: dict[int, Device] = {}  # those with an unsent command
         # The frames that sessions have verified, to be decoded together.
         self._pending_data = bytearray()
@@ -65,7 +66,7 @@ class FrameReceiver:
             feed.decoder.reserve_devices(len(self.times))
 
     def add_connection(self, device: Device, connected: socket.socket) -> None:
-        """Start the session. The receiver closes `connected`."""
+        """Start the session. Call `flush_commands` afterwards. The receiver closes `connected`."""
         index, stream, now = device.index, device.definition.stream, time.monotonic()
         device.socket, device.session, device.request_time = (
             connected,
@@ -76,13 +77,14 @@ class FrameReceiver:
         self._poller.open_socket(index, connected.fileno(), stream.id_code, stream.transport == "udp")
         period_s = compute_period_ns(device.configuration.data_rate) / 1e9 if device.configuration else 0.0
         self.times[index] = period_s, stream.timeout_s, now, now + _PROBE_INTERVAL_S, math.inf
-        self._send_commands(device)
+        self._queue_commands(device)
 
     def close_connection(self, device: Device, cause: str) -> None:
         if device.socket is None or device.session is None:
             return
         index, was_configured = device.index, device.session.configuration is not None
         self._decode_pending(index)
+        self._writer.wait_for_batch()
         if device.definition.stream.transport == "udp":  # the device cannot notice the closing
             with suppress(OSError):
                 device.socket.send(
@@ -112,6 +114,11 @@ class FrameReceiver:
         is_streaming = self.times["streaming"] < math.inf
         return np.flatnonzero(is_streaming), np.flatnonzero((self.times["due"] < math.inf) & ~is_streaming)
 
+    def list_awaited_devices(self) -> IntArray:
+        """Return the streaming devices whose next frames complete a window that has ended."""
+        is_awaited = np.any([feed.mark_awaited_devices() for feed in self.feeds.values()], axis=0)
+        return np.flatnonzero(is_awaited & (self.times["streaming"] < math.inf))
+
     def receive_batch(self, indices: IntArray) -> int:
         """Read a prefix of the devices `indices`, and return its length."""
         for feed in self.feeds.values():
@@ -122,6 +129,7 @@ class FrameReceiver:
         for index, start, end in remainders.tolist():
             if device := self.connected.get(index):
                 self._handle_remainder(device, start, end)
+        self.flush_commands()
         self._decode_pending()
         for feed in self.feeds.values():
             feed.submit_readings()
@@ -129,7 +137,16 @@ class FrameReceiver:
 
     def send_delayed_commands(self) -> None:
         for device in list(self._commanded.values()):
-            self._send_commands(device)
+            self._queue_commands(device)
+        self.flush_commands()
+
+    def flush_commands(self) -> None:
+        for device, error in self._writer.flush_commands().items():
+            is_closed = isinstance(error, BrokenPipeError | ConnectionResetError)
+            self.close_connection(device, CLOSED_BY_DEVICE if is_closed else f"cannot send a command: {error}")
+
+    def close(self) -> None:
+        self._writer.close()
 
     def check_silence(self, indices: IntArray, now: float) -> None:
         """A stalled device keeps its connection and backlog. A restarted one answers the command with a reset."""
@@ -140,7 +157,8 @@ class FrameReceiver:
             device, self.times["probe"][index] = self.connected[index], now + _PROBE_INTERVAL_S
             assert device.session is not None
             device.session.repeat_request()
-            self._send_commands(device)
+            self._queue_commands(device)
+        self.flush_commands()
 
     def _expect_frames(self, indices: IntArray) -> None:
         self.times["due"][indices] = due_times = time.monotonic() + self.times["period"][indices]
@@ -187,7 +205,7 @@ class FrameReceiver:
         if cause:
             self.close_connection(device, cause)
         elif session.output.commands:
-            self._send_commands(device)
+            self._queue_commands(device)
 
     def _drain_session(self, device: Device, session: PmuSession) -> None:
         index, (_, frames, dropped) = device.index, session.output
@@ -227,24 +245,20 @@ class FrameReceiver:
             self.times["period"][device.index] = compute_period_ns(configuration.data_rate) / 1e9
             self.map_device(device)
 
-    def _send_commands(self, device: Device) -> None:
-        assert device.session is not None and device.socket is not None
-        commands, now = device.session.output.commands, time.monotonic()
-        if commands[0] != Command.START_DATA and now < device.request_time + _REQUEST_INTERVAL_S:
+    def _queue_commands(self, device: Device) -> None:
+        assert device.session is not None
+        unsent, now = device.session.output.commands, time.monotonic()
+        if unsent[0] != Command.START_DATA and now < device.request_time + _REQUEST_INTERVAL_S:
             self._commanded[device.index] = device
             return
         self._commanded.pop(device.index, None)
         device.request_time, wall_time = now, self._read_time()
-        try:
-            while commands:
-                device.socket.sendall(encode_command(commands.pop(0), device.definition.stream.id_code, wall_time))
-        except (BrokenPipeError, ConnectionResetError):
-            self.close_connection(device, CLOSED_BY_DEVICE)
-        except OSError as error:
-            self.close_connection(device, f"cannot send a command: {error}")
+        while unsent:
+            self._writer.add_command(device, encode_command(unsent.pop(0), device.definition.stream.id_code, wall_time))
 
 
 def load_kernels() -> None:
+    commands.load_kernels()
     decoder = FrameDecoder(1)
     decoder.interrupt_device(0)
     decoder.clear_device(0)

@@ -1,6 +1,6 @@
 """The client side of one connection to a PMU or a phasor data concentrator. Performs no I/O and reads no clock."""
 
-from collections import Counter
+from collections import defaultdict
 from typing import NamedTuple
 
 from ridethrough.gateway.connectors.c37118.frames import (
@@ -29,7 +29,7 @@ _MAX_REPEAT_COUNT = 1  # of the first request, before the other type of configur
 class SessionOutput(NamedTuple):
     commands: list[Command]  # to send to the device
     frames: list[tuple[bytes, Configuration]]  # a verified data frame, or a run of them, and its configuration
-    dropped: Counter[str]  # frames, by reason
+    dropped: defaultdict[str, int]  # frames, by reason
 
 
 class PmuSession:
@@ -54,7 +54,7 @@ class PmuSession:
         self._repeat_count = 0
         self._assembler = FragmentAssembler()
         self._previous = previous
-        self.output = SessionOutput([_REQUESTS[self._frame_types[0]]], [], Counter())
+        self.output = SessionOutput([_REQUESTS[self._frame_types[0]]], [], defaultdict(int))
         self.configuration: Configuration | None = None
         self._id_code = id_code.to_bytes(2)
         self._splitter = FrameSplitter(id_code)
