@@ -43,6 +43,9 @@ def run_host(
     history_directory: Annotated[Path, typer.Option("--history-dir", help="Output directory for `fleet merge`.")],
     placer_count: testbed.PlacerCountOption = 5,
     workers_per_cluster: testbed.WorkerCountOption = None,
+    gateway_host_count: Annotated[
+        int, typer.Option("--gateway-hosts", min=0, help="Hosts that only run gateways.")
+    ] = 0,
     placer_host_count: Annotated[int, typer.Option("--placer-hosts", min=0, help="Hosts that only run placers.")] = 0,
     load_host_count: Annotated[int, typer.Option("--load-hosts", min=0, help="Hosts that only generate load.")] = 0,
     subscriber_host_count: Annotated[
@@ -76,6 +79,7 @@ def run_host(
         credentials_directory=credentials_directory,
         start_time=start_time,
         base_port=base_port,
+        gateway_host_count=gateway_host_count,
         placer_host_count=placer_host_count,
         load_host_count=load_host_count,
         subscriber_host_count=subscriber_host_count,

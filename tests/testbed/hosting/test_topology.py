@@ -89,3 +89,13 @@ def test_placer_on_a_dedicated_host_stays_in_its_domain():
     expected = [([f"placer:{index}"], [f"power{index}"]) for index in range(3)]
     assert [(host["processes"], host["domains"]) for host in hosts[3:6]] == expected
     assert hosts[6]["processes"] == ["producer:0", "subscriber:0"]
+
+
+def test_gateway_on_a_dedicated_host_stays_in_its_domain():
+    inventory = make_inventory([(f"power{index}",) for index in range(2)])
+    counts = {"gateway_host_count": 2, "placer_host_count": 1}
+    gateway_clusters = [cluster.name for cluster in inventory.clusters]
+    hosts = make_topology(inventory, 5, placer_count=1, gateway_clusters=gateway_clusters, **counts).describe_hosts()
+    expected = [([f"gateway:{index}"], [f"power{index}"]) for index in range(2)]
+    assert [(host["processes"], host["domains"]) for host in hosts[2:4]] == expected
+    assert "placer:0" in hosts[4]["processes"]

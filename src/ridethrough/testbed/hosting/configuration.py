@@ -36,6 +36,7 @@ class FleetOptions:
     credentials_directory: Path
     start_time: float  # Unix seconds at which the load and the timeline start
     base_port: int = 7000
+    gateway_host_count: int = 0
     placer_host_count: int = 0
     load_host_count: int = 0
     subscriber_host_count: int = 0
@@ -86,7 +87,8 @@ def plan_topology(
     if fleet := options.fleet:
         ports: dict[int, itertools.count[int]] = defaultdict(lambda: itertools.count(fleet.base_port))
         counts |= {
-            name: getattr(fleet, name) for name in ("placer_host_count", "load_host_count", "subscriber_host_count")
+            name: getattr(fleet, name)
+            for name in ("gateway_host_count", "placer_host_count", "load_host_count", "subscriber_host_count")
         }
         return build_topology(inventory, fleet.hosts, lambda host_index: next(ports[host_index]), **counts), []
     allocator = PortAllocator(previous_placers[0].ports["frames"] if previous_placers else None)

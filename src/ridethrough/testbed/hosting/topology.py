@@ -126,19 +126,22 @@ def build_topology(
     workers_per_cluster: int | None = None,
     producer_clusters: Sequence[str | None] = (),
     gateway_clusters: Sequence[str | None] = (),
+    gateway_host_count: int = 0,
     placer_host_count: int = 0,
     load_host_count: int = 0,
     subscriber_host_count: int = 0,
 ) -> Topology:
     """Distribute the nodes over `hosts`. `allocate_port(host_index)` returns an unused port of that host.
 
-    The hosts are, in order: cluster hosts, placer hosts, load hosts and subscriber hosts. The clusters are ordered by
-    power domain. A cluster host holds whole clusters or, if there are more hosts than clusters, a part of one cluster.
+    The hosts are, in order: cluster hosts, gateway hosts, placer hosts, load hosts and subscriber hosts. The clusters
+    are ordered by power domain. A cluster host holds whole clusters or, if there are more hosts than clusters, a part
+    of one cluster.
     """
-    cluster_host_count = len(hosts) - placer_host_count - load_host_count - subscriber_host_count
+    cluster_host_count = len(hosts) - gateway_host_count - placer_host_count - load_host_count - subscriber_host_count
     if cluster_host_count < 1:
         raise InvalidInputError(
-            f"{placer_host_count=}, {load_host_count=} and {subscriber_host_count=} leave none of {len(hosts)} hosts"
+            f"{gateway_host_count=}, {placer_host_count=}, {load_host_count=} and {subscriber_host_count=} "
+            f"leave none of {len(hosts)} hosts"
         )
     worker_counts = {cluster.name: workers_per_cluster or cluster.machines for cluster in inventory.clusters}
     node_count = sum(worker_counts.values()) + placer_count + len(producer_clusters) + len(gateway_clusters)
@@ -146,7 +149,8 @@ def build_topology(
         raise InvalidInputError(
             f"{node_count:,} processes exceed the limit of {MAX_NODE_COUNT:,}; reduce --workers-per-cluster"
         )
-    placer_hosts = range(cluster_host_count, cluster_host_count + placer_host_count)
+    gateway_hosts = range(cluster_host_count, cluster_host_count + gateway_host_count)
+    placer_hosts = range(gateway_hosts.stop, gateway_hosts.stop + placer_host_count)
     host_ranges: dict[str | None, range] = {
         None: range(placer_hosts.stop, placer_hosts.stop + load_host_count) or range(cluster_host_count)
     }
@@ -158,7 +162,7 @@ def build_topology(
     def add_node(kind: NodeKind, cluster: str | None, index: int, count: int) -> None:
         if cluster not in host_ranges:
             raise InvalidInputError(f"{kind}:{index} is hosted in the unknown cluster {quote_value(cluster)}")
-        host_range = placer_hosts if kind is NodeKind.PLACER and placer_hosts else host_ranges[cluster]
+        host_range = {NodeKind.GATEWAY: gateway_hosts, NodeKind.PLACER: placer_hosts}.get(kind) or host_ranges[cluster]
         host_index = host_range[index * len(host_range) // count]
         ports = {name: allocate_port(host_index) for name in _PORT_NAMES[kind]}
         nodes.append(NodeSpec(len(nodes), kind, cluster, index, host_index, ports))
