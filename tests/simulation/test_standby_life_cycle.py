@@ -70,6 +70,26 @@ def test_the_protection_returns_although_no_rebalance_can_run(monkeypatch):
     run_script(fail_domains, **FIELDS | {"utilization": 0.7})
 
 
+@pytest.mark.parametrize(("action", "late_count"), [("kill_hosts", 0), ("pause_hosts", 1)])
+def test_a_result_without_a_failed_leaf_waits_for_it_in_at_most_one_window(action, late_count):
+    def fail_leaf(cluster):
+        cluster.wait_for_claims()
+        cluster.scheduler.run_for(1.5 - cluster.scheduler.wall_time % 0.1)
+        epoch, injector, latencies = cluster.monitor.head, FaultInjector(cluster), {}
+        [host] = [item for item in cluster.workers if item.address == epoch.get_address(epoch.operator_slots[0])]
+        injector.schedule_fault(Fault("pause_hosts", 0, 1.2, "placers"))
+        injector.schedule_fault(Fault(action, 0.08, 1.0, [host]))
+        for _ in range(20):
+            cluster.scheduler.run_for(0.05)
+            if (result := cluster.subscribers[2].process.node.last_result).coverage < 1:  # its min_coverage is 0.6
+                latencies[result.window_end_ms] = result.latency_ms
+        cluster.scheduler.run_for(0.5)  # until it returns
+        assert len(latencies) >= 7 and sum(latency > 100 for latency in latencies.values()) <= late_count
+
+    fields = {"cluster_sizes": (1,) * 8, "utilization": 1.0, "standby_epoch": "never", "subscriber_count": 3}
+    run_script(fail_leaf, **FIELDS | fields)
+
+
 def test_a_drain_of_the_roots_cluster_and_an_update_cost_no_window():
     def change_fleet(cluster):
         number, epoch = wait_for_results(cluster), cluster.monitor.head

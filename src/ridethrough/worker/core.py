@@ -57,7 +57,7 @@ class WorkerCore:
     def handle_close(self, link: Link, now: Instant) -> None:
         self._control_time = self._work_time = -math.inf
         self.operators.handle_close(link, now)
-        self.endpoint.handle_close(link, now.monotonic)
+        self._dataflow.handle_close(link, now)
         self.control.handle_close(link, now)
 
     def advance(self, now: Instant) -> float:

@@ -29,6 +29,7 @@ from tests.table_plane import (
 
 VERSION = compile_version(make_pipeline())  # two leaves of two sources, the root and a classifier
 OWNERS = {(1,): [0, 1], (2, 3): [2, 3]}
+PLACEMENT = (1, 2, 0, 3), [make_ownership("grid", OWNERS)]
 ROOT = OutputDestination("grid", "root")
 
 
@@ -370,6 +371,22 @@ def test_a_draining_epoch_stops_waiting_for_a_removed_worker():
     plane.run_until(1.0)
     deliver_frames(plane, create_all_frames(views, window_index=1))  # that window had started
     assert [list(plane.get_result(window_index=index).covered) for index in (0, 1)] == [[0, 1]] * 2
+
+
+def test_an_input_that_misses_a_flush_delays_no_later_window_until_it_arrives_again():
+    plane = start_plane(views := make_views([compile_version(replace(make_pipeline(), deadline_ms=3000))], *PLACEMENT))
+    worker = plane.workers.pop("2")
+    deliver_frames(plane, create_all_frames(views))
+    assert plane.get_result() is None
+    plane.run_until(2.0)
+    deliver_frames(plane, create_all_frames(views, window_index=1), 2.0)
+    assert [list(plane.get_result(window_index=index).covered) for index in (0, 1)] == [[0, 1]] * 2
+    plane.workers["2"] = worker
+    deliver_frames(plane, create_frames(views, 2, [2, 3], window_index=1), 2.0)
+    assert plane.get_result(window_index=1).coverage == 1
+    plane.run_until(3.0)
+    deliver_frames(plane, create_frames(views, 1, [0, 1], window_index=2), 3.0)
+    assert plane.get_result(window_index=2) is None
 
 
 @pytest.mark.parametrize(

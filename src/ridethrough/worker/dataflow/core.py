@@ -89,6 +89,11 @@ class Dataflow:
             case Subscribe() if isinstance(subscriber := self.endpoint.get_sender(link), int):
                 self._add_subscriber(subscriber, message, now)
 
+    def handle_close(self, link: Link, now: Instant) -> None:
+        if isinstance(sender := self.endpoint.get_sender(link), int):
+            self.tables.suspect_workers(sender.__eq__, now)
+        self.endpoint.handle_close(link, now.monotonic)
+
     def advance(self, now: Instant) -> float:
         """Send what is ready, and return the monotonic time of the next call."""
         has_sent = now.monotonic >= self.tables.emission_time and self._emit_records(now)

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -43,6 +43,7 @@ class TableRunner:
         self.computations: dict[int, Computation] = {}  # by window
         self.targets: list[RowTarget] = []
         self.unreplayed_windows: set[int] = set()  # whose retained rows arrived before this epoch
+        self.suspected_records: set[int] = set()  # no window waits for them until one has arrived again
         self.state_bytes = wire.WORD_BYTES * table.state_size
         # Each record's data may start in another page.
         self.initial_bytes = min(table.initial_state.nbytes + mmap.PAGESIZE * len(table.records), self.state_bytes)
@@ -56,30 +57,10 @@ class TableRunner:
             self.schedule.list_flush_offsets(*item)[0] for item in self.table.flush_classes or [(0, 0)]
         )
 
-    def settle_removed_inputs(self, incarnations: IntArray) -> list["Computation"]:
-        """Stop waiting for the senders that are not among `incarnations`. Return the computations that become READY."""
-        table, senders = self.table, self.table.records[:, layout.SENDER].tolist()
-        removed = [index for index, sender in enumerate(senders) if sender and sender not in incarnations]
-        _settle_records(table, table.initial_state, removed, layout.UNCHANGED)
-        return [
-            item for item in self.computations.values() if _settle_records(table, item.state, removed, layout.READY)
-        ]
-
-
-def _settle_records(table: Table, state: IntArray, records: list[int], change: int) -> bool:
-    """Count the absent `records` as reported. Return whether a node then awaits no input, and so gets `change`."""
-    is_settled = False
-    for record in table.records[records].tolist():
-        if state[stage_offset := record[layout.STATE_OFFSET] + layout.STAGE] < Stage.SETTLED:
-            state[stage_offset], nodes = (
-                Stage.SETTLED,
-                table.links[record[layout.CONSUMER_START] : record[layout.CONSUMER_STOP]],
-            )
-            for offset in table.nodes[nodes[nodes >= 0], layout.NODE_STATE_OFFSET].tolist():
-                state[offset + layout.UNREPORTED_COUNT] -= 1
-                if not state[offset + layout.UNREPORTED_COUNT]:
-                    state[offset + layout.CHANGE], is_settled = change, True
-    return is_settled
+    def list_records(self, is_selected: Callable[[int], bool]) -> list[int]:
+        """Return the records of other workers whose incarnation `is_selected`."""
+        senders = self.table.records[:, layout.SENDER].tolist()
+        return [index for index, sender in enumerate(senders) if sender and is_selected(sender)]
 
 
 class RowTarget:
@@ -152,6 +133,33 @@ class Computation:
         find_time, classes = self.runner.schedule.find_flush_time, self.runner.table.flush_classes
         return [find_time(self.window, self.change_time, height, self.flush_count, hops) for height, hops in classes]
 
+    def _mark_flushed_classes(self, now: Instant) -> BoolArray:
+        times = self._list_flush_times()
+        return np.array(times) <= min(times) + (now.monotonic - self.flush_time)
+
+    def list_overdue_records(self, now: Instant) -> list[int]:
+        """Return the records of other workers that a node lacks at its flush. Call this once `flush_time` is due."""
+        table, overdue = self.runner.table, []
+        is_absent = self.state[table.records[:, layout.STATE_OFFSET] + layout.SEQUENCE] == 0
+        if (is_absent := is_absent & (table.records[:, layout.SENDER] != 0)).any():
+            is_flushed = self._mark_flushed_classes(now)[table.nodes[:, layout.NODE_FLUSH_CLASS]]
+            for start, stop in table.nodes[is_flushed, layout.NODE_INPUT_START :].tolist():
+                overdue += table.links[start:stop][is_absent[table.links[start:stop]]].tolist()
+        return overdue
+
+    def settle_records(self, records: Iterable[int]) -> int:
+        """Count `records` as reported. Return READY if a node then awaits no input, and otherwise UNCHANGED."""
+        table, state, change = self.runner.table, self.state, layout.UNCHANGED
+        for record in table.records[list(records)].tolist():
+            if state[stage_offset := record[layout.STATE_OFFSET] + layout.STAGE] < Stage.SETTLED:
+                state[stage_offset] = Stage.SETTLED
+                nodes = table.links[record[layout.CONSUMER_START] : record[layout.CONSUMER_STOP]]
+                for offset in table.nodes[nodes[nodes >= 0], layout.NODE_STATE_OFFSET].tolist():
+                    state[offset + layout.UNREPORTED_COUNT] -= 1
+                    if not state[offset + layout.UNREPORTED_COUNT]:
+                        state[offset + layout.CHANGE] = change = layout.READY
+        return change
+
     def release_state(self) -> None:
         if len(self.runner.spare_states) < MAX_SPARE_STATES:
             self.runner.spare_states.append(self.state)
@@ -187,14 +195,16 @@ class Computation:
         )
         if change < 0:
             raise ProtocolError(f"the records of window {frame.window} are malformed: {kernels.ERROR_MESSAGES[change]}")
+        if suspected := self.runner.suspected_records:
+            offsets = table.records[:, layout.STATE_OFFSET] + layout.SEQUENCE
+            is_received = (self.state[offsets] != 0) & (table.records[:, layout.SENDER] == frame.incarnation)
+            suspected.difference_update(is_received.nonzero()[0].tolist())
         return change
 
     def emit_records(self, now: Instant) -> list[tuple[Destination, bytes]]:
         """Compute the nodes that are ready or whose flush is due, and return the new records of each destination."""
-        is_flushed = self.runner.no_flush
-        if is_flush := now.monotonic >= self.flush_time:
-            times = self._list_flush_times()
-            is_flushed = np.array(times) <= min(times) + (now.monotonic - self.flush_time)
+        is_flush = now.monotonic >= self.flush_time
+        is_flushed = self._mark_flushed_classes(now) if is_flush else self.runner.no_flush
         table, output, frames = self.runner.table, self.runner.output, self.runner.frames
         arrays = table.nodes, table.records, table.edges, table.links, table.is_angle, table.routes
         frame_count, has_waiting_node = kernels.emit_records(*arrays, self.state, is_flushed, output, frames)

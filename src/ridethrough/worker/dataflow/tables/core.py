@@ -2,10 +2,12 @@
 
 - The first complete row of a source-window from one of its owners counts. Rows belong to no epoch: they are retained
   until their deadline, and each new epoch merges them again, old windows at a limited rate.
-- A superseded epoch finishes the windows that had started, and no longer waits for removed workers. While it covers
-  most sources, its successor skips the windows that it could hardly deliver on time.
+- A superseded epoch finishes the windows that had started. While it covers most sources, its successor skips the
+  windows that it could hardly deliver on time.
 - A node emits at once when all of its inputs have reported, and when they are final. Other changes wait for a flush,
   at a time that `WindowSchedule` derives from its distance to the outputs.
+- A *suspected* input counts as reported until it arrives again: one that has missed a flush, or whose worker has
+  closed its link or was removed. So an incomplete result is ready long before its release.
 - Under overload, a frame whose window is due costs no kernel call, and current epochs and early deadlines emit first.
   Above the memory limit, draining epochs are dropped first, and then the windows that are furthest from the present.
 """
@@ -16,6 +18,7 @@ import itertools
 import logging
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -162,6 +165,11 @@ class TableDataflow:
         if self._state_bytes > self._max_state_bytes:
             self._evict_windows(now.wall)
 
+    def suspect_workers(self, is_suspected: Callable[[int], bool], now: Instant) -> None:
+        """Stop waiting for the workers whose incarnation `is_suspected`."""
+        for runner in self._runners.values():
+            self._suspect_records(runner, runner.list_records(is_suspected), -math.inf, now)
+
     def describe_fences(self, schema_digest: bytes, sources: BitMap) -> tuple[Fence, ...] | None:
         """Return the end of each source's latest window with an owner's row, or None for an unknown schema."""
         if (schema := self._schemas.get(schema_digest)) is None:
@@ -199,6 +207,8 @@ class TableDataflow:
         """Return what is ready. Call this after a group of frames, once `emission_time` is reached."""
         frames: list[OutgoingFrame] = []
         host_inputs, next_time, pending = [], self._run_replays(now) if self._replays else math.inf, self._pending
+        for item in [item for item in pending if now.monotonic >= item.flush_time]:
+            self._suspect_records(item.runner, item.list_overdue_records(now), item.window, now)
         for computation in sorted(pending, key=_rank_computation) if len(pending) > 1 else list(pending):
             if now.wall >= computation.deadline:
                 computation.change = layout.UNCHANGED
@@ -221,8 +231,7 @@ class TableDataflow:
     def _replace_tables(self, record: EpochRecord, slot: int | None, now: Instant) -> None:
         for runner in self._runners.values():
             runner.last_window = min(runner.last_window, now.wall * 1000 // runner.schedule.window_ms)
-            for computation in runner.settle_removed_inputs(record.epoch.incarnations):
-                self._record_change(computation, layout.READY, 0, now)
+        self.suspect_workers(lambda incarnation: incarnation not in record.epoch.incarnations, now)
         self._replays = [item for item in self._replays if item[0] <= now.monotonic]  # the new epoch has the others
         heapq.heapify(self._replays)
         tables = [] if slot is None else compile_tables(record, slot)
@@ -314,10 +323,18 @@ class TableDataflow:
             return None
         computation = runner.computations[window] = Computation(runner, window)
         self._state_bytes += computation.byte_count
+        if runner.suspected_records:
+            self._record_change(computation, computation.settle_records(runner.suspected_records), 0, now)
         if window in runner.unreplayed_windows:
             runner.unreplayed_windows.remove(window)
             self._replay_rows(runner, window, now)
         return computation
+
+    def _suspect_records(self, runner: TableRunner, records: list[int], first_window: float, now: Instant) -> None:
+        runner.suspected_records.update(records)
+        for window, computation in runner.computations.items() if records else ():
+            if window >= first_window:
+                self._record_change(computation, computation.settle_records(records), 0, now)
 
     def _record_change(self, computation: Computation, change: int, byte_count: int, now: Instant) -> None:
         """`change` is the highest that a merge of `byte_count` bytes has caused."""
