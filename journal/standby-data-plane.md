@@ -62,6 +62,29 @@ With round trips of 40 ms, a crash lost 0.017 and a partition 0.043, and the roo
 4 cores 55% busy, and after the activation all of them read their links up to 130 ms late, for 0.6 s. In a profile of a small fleet, the root's cluster used 44% more CPU time in the 0.8 s after a repair,
 and each of its workers opened about ten links. So a repair must open few links.
 
+## Incomplete results came at the last moment
+
+At full size the classifiers lost up to 0.2 LCS in a fault, where the root lost 0.02 to 0.03. In a small fleet, each of their missing windows was one whose last 60 ms met the repair's activation.
+Every window of an outage waited for the dead inputs at each level, and a classifier's input came 169 to 212 ms after the window's end, of 225.
+
+An input is now *suspected* once it has missed a flush, or its worker's link has closed, or its worker is removed. It counts as reported until it arrives again. That replaces the rule for removed workers.
+
+The simulator, with 20 workers, five levels and 20 ms. The root's domain pauses, and these are the times at which the subscriber has the classifier's best candidate:
+
+| ms after the window's end | Before the fault | First window | Second | Third |
+|---|---|---|---|---|
+| Before | 58 | 187 | 187 | 185 |
+| Suspected from the next window on | 58 | 188 | 64 | 71 |
+| Also in the window of the flush | 53 | 160 | 65 | 59 |
+
+| Record frames per window, with each row frame delayed by | 0 to 10 ms | 0 to 110 | 30 to 150 | 80 to 200 |
+|---|---|---|---|---|
+| Before | 43.0 | 45.3 | 59.0 | 67.2 |
+| From the next window on | 43.0 | 45.5 | 59.6 | 66.7 |
+| Also in that window | 43.1 | 48.0 | 61.5 | 69.8 |
+
+Four alternating runs on real processes showed nothing: other load had saturated their cores, and both versions lost 2 to 3 LCS.
+
 ## Activation
 
 CPU time of one worker for a repair, with warm caches:

@@ -77,6 +77,56 @@ The 135 to 150 ms of [main-job-phases.md](main-job-phases.md), from the placers'
 
 Only the building was shortened. A preempted search also ends before its packing now.
 
+## Restoring the protection in steps
+
+**Problem.** The small repair left a worst case of 7 to 37% until a rebalance. That needs 2 s without overload, a search of 2 s and a preparation of 5 s, and any membership
+change cancels it. At full size one cluster's eviction and return kept a pair unprotected for 14 s, and the next pause cost 0.17 LCS. With gateways no rebalance ran.
+
+**Design.** The adjustment that follows every epoch now comes after 0.6 s, and takes one *step*: the annealer runs for 150 sweeps with the primaries fixed and a price on each new
+link, which a controller raises while there are over 500. A step is an epoch, so another adjustment follows it, until none gains 1.5 points. Steps keep no state, so a membership
+change cancels at most one search of 0.25 s, and they do not wait for an overload to end. The rebalance follows them.
+
+Fast workload at full size, three seeds, computed from placements. One step takes about 0.85 s.
+
+| Worst case | After the repair of the root's domain | First step | Last step | After the domain's return: first step; last | Steps, down; returned |
+|---|---|---|---|---|---|
+| 70% utilization | 24 to 34 | 61 to 65 | 69 to 72 | 76 to 79; 87 to 88 | 3 to 4; 3 |
+| The same again, with no rebalance between | 26 to 49 | 66 to 69 | 73 to 75 | 79 to 80; 79 to 82 | 3 to 4; 1 to 2 |
+| 70%, machine resources | 27 to 51 | 58 to 70 | 66 to 74 | 73 to 79; 82 to 88 | 3 to 4; 2 to 4 |
+| 50% | 9 to 24 | 54 to 62 | 90 to 92 | 94 to 95; 96 to 97 | 7 to 9; 2 |
+| 85% | 0 | None fits | 0 | 61 to 67; 76 to 81 | 0; 2 to 4 |
+
+At 70% a step opens 290 to 460 links between processes. At most 11 of them end in the primary root's cluster, against up to 74 in the repair. A rebalance opens 2,000.
+The standby root's cluster gets up to 230 in the first step, and up to 380 when a pipeline has no copy at all.
+Small, with three faults 9 s apart, had 9 steps, which lost nothing. The second and third faults came before any rebalance, and their lowest windows were 92 and 91%.
+
+| Tried | Result |
+|---|---|
+| Steps that may move primaries | 80 with the domain down, and 90 after four steps of its return, with 60 to 150 moves each. Not taken: a moved primary can lose a window to a cut link or a slow worker, and a copy cannot. |
+| 1,000 links in a step | 71 after the first, not 65 |
+| 400 sweeps | No gain, in 2.5 times the time |
+| A price that changes by a constant factor | It overshot to 750 to 900 links, and the rejected step ended the sequence at 62 to 75. It is now proportional to the excess. |
+| The primary's risks as constraints | Their constant and overstated losses raised the level below which the standby has no gradient. They are omitted. |
+| Sides from the primary's losses, not from the running copies | 51 after the first step |
+| Opening a copy's links slowly in the data plane, so that one commit could start all | Not built. A producer's rows are acknowledged, so `flush` would wait for those links. |
+
+A standby that the repair left cold, because its cluster was full, used to stay there until a rebalance. It may now move.
+The first version committed an adjustment every 0.65 s in a fleet with only aggregates, whose epochs have no terms.
+
+## Updates
+
+Of 48 simulated updates, 17 lost part or all of a window. In 200 further ones, with five kinds of input, only those that changed the sources or the metrics lost anything.
+
+| Update | Loss | Cause |
+|---|---|---|
+| Reorders the sources or the operators, or regroups the leaves | None | |
+| Adds a source | Its value, in the window in progress | Its earlier readings in that window were refused as unknown |
+| Adds a metric | The window in progress | Likewise, so the new version must not cover it. The producer has only the new row format, so the old version cannot. |
+| Removes a metric | The window in progress | The producer discards its open windows when the row format changes. Converting the rows would avoid that; not built. |
+
+A sender whose clock is ahead loses every window for which it had sent readings, up to nine here. Projecting the open windows onto the old version would save most of them. But the old
+commit drains only the windows that had started at its workers, which activate before the producer, and it knows no later fence.
+
 ## What failed
 
 - **Restoring protection without moving the primary,** right after a join, so that no link needs preparing. It reached 84 to 88 at 70% and fell with each fault,
@@ -88,8 +138,9 @@ Only the building was shortened. A preempted search also ends before its packing
 
 ## Open
 
-- Any membership change cancels a rebalance's search or preparation, which take 6 to 9 s together at full size. In one run a cluster's eviction and return
-  kept the pair unprotected for 14 s after a join, and the next pause cost 0.17. The crash and the partition of that run cost 0.021 and 0.026.
+- Any membership change still cancels a rebalance, without which the worst case stays at 87 to 88 after one fault of a root's domain, and at 79 to 82 after two.
+- With two clusters in a domain, a pause takes 0.49 to 0.56 s until a full result, and a crash 0.07 to 0.18. At a deadline that no repair meets, a worker's own probe timeout is
+  0.7 s, of which each of a domain's n clusters gets 1/n. The standby epoch has 98.7% meanwhile, for an LCS of 0.004.
 - At 85% utilization a domain's loss sheds, and the rebalance then moves 1,600 to 1,900 operators for a worst case of 33 to 37.
 - With `repair = false` nothing rebalances, so lost copies return only with a deployment.
 - In a full fleet the classifiers' standbys are allocated before the root's copy, which can leave the first output unprotected until the rebalance.

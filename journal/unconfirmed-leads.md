@@ -84,4 +84,3 @@ gateways (W71). These observations were not traced:
   and numbers only increased, which is within the documented limit.
 - On three cores that ran two cluster tests beside other work, `test_rotation_of_every_credential...` and `test_no_coverage_is_lost_when_a_domain_with_its_gateway...[http]` each
   lost one window, and `test_restarted_placers_remove_a_dead_worker...` exceeded 10 s because the placers took 6 s to start.
-- Of 48 simulated updates, 17 lost all or part of one or two windows, with or without a standby epoch. One that was read changed the list of sources.
