@@ -51,7 +51,7 @@ So a window now ignores other partitions only on evidence about its sender:
 
 | The source | Evidence | Otherwise |
 |---|---|---|
-| Every message of its partition has a key, and that partition is alone in its group | A partitioner maps a key to one partition. If the key moves, the row that seals the window arrives in the new partition, which merges the groups | |
+| Each source of its partition has had one constant message key, and that partition is alone in its group | A partitioner maps a key to one partition. If the key moves, the row that seals the window arrives in the new partition, which merges the groups | |
 | It has a `rate` | The window has the declared count, and as many readings as any earlier one | It waits for all partitions |
 | Neither | None | It waits for all partitions, and for a listing of them |
 
@@ -62,10 +62,11 @@ lower count, and rises by 1/64, so a slow source is not uncovered by an unrelate
 |---|---|
 | Every source without a rate waits for all | One broker's outage would uncover every such source of a keyed topic |
 | An observed rate | It says nothing about an irregular source's next window |
-| A key's flag for each source | It costs a write for each reading. One for each partition errs only towards waiting |
+| Any key counts | A review found the hole: with a random key in each message, and the other partition stalled from the start, every window was covered from half of its readings |
+| A key for each source | Messages are decoded together, so a reading's message is unknown. `keys.py` decodes only the last message with a new key alone, and marks the whole partition |
 
-The cost falls on a sender that picks partitions by number, with no key and no rate: any broker's outage now uncovers its sources. Any key restores that.
-With the three new rules removed, 12 cases of `test_binding.py`, `test_tracker.py` and `test_feed.py` fail.
+The cost falls on a sender that picks partitions by number, with no key and no rate: any broker's outage now uncovers its sources. Any constant key restores that.
+With the three new rules removed, 12 cases (before those with changing keys were added) of `test_binding.py`, `test_tracker.py` and `test_feed.py` fail.
 
 What remains is a sender that contradicts the evidence during a stall. It uses a second key for a source for the first time, and returns to the first
 within the window; or its first reading in a new partition is also beyond the source's rate and every earlier count.

@@ -23,6 +23,9 @@ through `plugin.library.paths` while plaintext is only a default. It is built in
 | A callback in LLVM IR | A Python callback | librdkafka holds the broker's lock during the call, and Python threads take that lock while they hold the GIL |
 | Bind the socket to the destination's address | A list of the local addresses | The kernel's answer is current, and the callback needs no shared state |
 
+A real broker was restarted with an address in another network namespace, while a reader and a sink ran. That address got 4 connections
+and 240 bytes before this fix, and none after it, in one run each.
+
 If the plugin cannot be loaded, no client is created, and the error says to set `security.protocol`.
 
 **Tests:**

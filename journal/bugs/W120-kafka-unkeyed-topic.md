@@ -10,7 +10,7 @@
 
 **Second symptom:** A source without a `rate` was still truncated when it used a stalled or new partition for the first time.
 
-**Second fix:** A source waits for all partitions, unless its messages have a key or its window has the declared count.
+**Second fix:** A source waits for all partitions, unless its messages have a constant key or its window has the declared count.
 
 **Tests:**
 

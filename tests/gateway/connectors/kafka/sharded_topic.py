@@ -89,7 +89,8 @@ class Gateway:
             self.tracker.add_watermark("grid", partition, time_ns, sources, now_ns)
         else:
             readings = Readings(sources, sources * 0, np.full(len(sources), time_ns), np.ones(len(sources)))
-            self.binding.add_readings(partition, readings, now_ns, self.topic.is_keyed)
+            self.binding.keys.record_keys(partition, [b"key" if self.topic.is_keyed else None])
+            self.binding.add_readings(partition, readings, now_ns)
             self.read_count += len(sources)
 
     def release_rows(self, now_ms):

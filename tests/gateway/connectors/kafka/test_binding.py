@@ -16,6 +16,7 @@ from ridethrough.model.window_schedule import WindowSchedule
 MS = 10**6
 START_MS, STEP_MS, WINDOW_MS, DEADLINE_MS, LATENESS_MS, INTERVAL_MS = 1_800_000_000_000, 20, 1000, 1000, 100, 100
 PARTITION_COUNT, WINDOW_COUNT = 4, 12
+CHANGING_KEYS = "changing"  # in place of the sources with a constant key: each message has another
 
 
 @dataclass
@@ -66,6 +67,11 @@ class Topic:
             self.send_messages(now_ms)
             self.read_messages(now_ms)
 
+    def get_key(self, source, time_ms):
+        if self.keyed_sources == CHANGING_KEYS:
+            return b"%d" % time_ms
+        return b"%d" % source if source in self.keyed_sources else None
+
     def send_messages(self, now_ms):
         for source, lag_ms in enumerate(self.lags_ms):
             time_ms = now_ms - lag_ms - START_MS
@@ -98,7 +104,9 @@ class Topic:
                 self.binding.add_watermark(partition, time_ms * MS, sources, now_ms * MS)
             else:
                 readings = Readings(sources, sources * 0, np.array([time_ms * MS]), np.ones(1))
-                self.binding.add_readings(partition, readings, now_ms * MS, source in self.keyed_sources)
+                key = self.get_key(source, time_ms)
+                has_new_key = self.binding.keys.record_keys(partition, [key]) is not None
+                self.binding.add_readings(partition, readings, now_ms * MS, has_new_key)
         self.seal_windows(now_ms)
         for partition in self.progress.list_unreached_partitions():
             self.progress.record_position(partition, self.brokers[partition].position, now_ms * MS)
@@ -174,15 +182,22 @@ def test_a_new_source_with_a_key_or_a_rate_is_covered_although_another_partition
     assert topic.list_covered() >= list_windows([0])
 
 
-def test_a_new_split_source_waits_for_a_partition_that_never_answers():
-    topic = Topic(random.Random(1), 1, lambda _, time_ms: time_ms // INTERVAL_MS % 3, [(2, 0, 10**6)])
+@pytest.mark.parametrize(("used_count", "keyed_sources"), [(3, ()), (2, ()), (2, CHANGING_KEYS)])
+def test_a_new_split_source_waits_for_a_partition_that_never_answers(used_count, keyed_sources):
+    topic = Topic(
+        random.Random(1),
+        1,
+        lambda _, time_ms: time_ms // INTERVAL_MS % used_count,
+        [(used_count - 1, 0, 10**6)],
+        keyed_sources=keyed_sources,
+    )
     assert topic.seals and not topic.list_covered()
 
 
 @pytest.mark.parametrize("watermark_sources", [(), {0}])
 @pytest.mark.parametrize(
     ("used_count", "declared_count", "keyed_sources"),
-    [(1, 0, ()), (1, 9, ()), (1, 10, ()), (1, 12, ()), (1, 10, {0}), (2, 0, ()), (2, 0, {0})],
+    [(1, 0, ()), (1, 9, ()), (1, 10, ()), (1, 12, ()), (1, 10, {0}), (2, 0, ()), (2, 0, {0}), (1, 0, CHANGING_KEYS)],
 )
 def test_a_first_reading_in_another_stalled_partition_truncates_no_window(
     used_count, declared_count, keyed_sources, watermark_sources

@@ -42,12 +42,19 @@ def feed(plane, tmp_path):
     return feed
 
 
-async def submit_message(feed, offset_ms, names, watermark_ms, key=b"sender"):
+def create_message(offset_ms, names, watermark_ms, key=b"sender"):
     body = encode_json(make_rows(START_NS + offset_ms * 10**6, dict.fromkeys(names, 1)))
     headers = [("watermark_ns", b"%d" % (START_NS + watermark_ms * 10**6))]
-    message = Mock(value=lambda: body, headers=lambda: headers, partition=lambda: 0, key=lambda: key)
-    feed.add_messages(await feed.decode_messages(sort_messages([message])))
+    return Mock(value=lambda: body, headers=lambda: headers, partition=lambda: 0, key=lambda: key)
+
+
+async def submit_poll(feed, messages):
+    feed.add_messages(await feed.decode_messages(sort_messages(messages)))
     feed.release_rows()
+
+
+async def submit_message(feed, *fields):
+    await submit_poll(feed, [create_message(*fields)])
 
 
 async def test_a_watermark_applies_to_a_source_whose_rows_have_expired(plane, feed, monkeypatch):
@@ -58,14 +65,31 @@ async def test_a_watermark_applies_to_a_source_whose_rows_have_expired(plane, fe
     assert plane.wait_for_result(1).coverage == 1
 
 
-@pytest.mark.parametrize(("key", "is_sealed"), [(b"sender", True), (b"", False), (None, False)])
-async def test_a_window_without_a_key_or_a_rate_waits_for_the_topic_s_other_partitions(plane, feed, key, is_sealed):
-    """The brokers have not listed the partitions since the messages arrived."""
-    await submit_message(feed, 1000, "ab", 1000, key)
+@pytest.mark.parametrize(
+    ("keys", "is_sealed"),
+    [
+        ([b"a", b"b", b"x", b"a", b"b"], True),
+        ([b"1", b"1", b"2", b"1", b"1"], True),
+        ([b"1", b"2", b"3", b"4", b"5"], False),
+        ([b"a", b"b", b"x", b"c", b"b"], False),
+        ([b""] * 5, False),
+        ([None] * 5, False),
+    ],
+)
+@pytest.mark.parametrize("is_one_poll", [False, True])
+async def test_a_window_without_a_constant_key_or_a_rate_waits_for_other_partitions(
+    plane, feed, keys, is_sealed, is_one_poll
+):
+    """The brokers have not listed the partitions since the messages arrived. The pipeline lacks the source "x"."""
+    messages = [
+        create_message(1000 + 100 * index, name, 2000 if is_one_poll or index > 2 else 1000, key)
+        for index, (name, key) in enumerate(zip("abxab", keys, strict=True))
+    ]
     plane.run_until(2)
-    await submit_message(feed, 1500, "ab", 2000, key)
+    for poll in [messages] if is_one_poll else [messages[:3], messages[3:]]:
+        await submit_poll(feed, poll)
     plane.run_until(2.5)
-    assert any(result.coverage for result in plane.results) == is_sealed
+    assert any(result.coverage == 1 for result in plane.results) == is_sealed
     feed._tracker.extend_partitions(1, time.monotonic_ns() + 10**9)
     feed.release_rows()
     assert plane.wait_for_result(1).coverage == 1

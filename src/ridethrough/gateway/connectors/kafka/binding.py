@@ -4,8 +4,8 @@ A *sealing row* is a watermark at a window's end, or a reading that is the allow
 the window's readings before the row arrived. So the row is released once these other partitions have been read up to
 its arrival:
 
-- For a *pinned* source, none. Its messages have a key, and its group is one partition. Partitions in which one source
-  has had readings form a group.
+- For a *pinned* source, none. Its group is one partition, whose sources each have a constant message key. Partitions
+  in which one source has had readings form a group.
 - For any other source, all, because its sender may use another partition at any time. Those of its group suffice for a
   window with as many readings as its declared rate and each earlier window.
 - For a source that is not bound yet, all. If its group is one partition, a stalled one is skipped after a timeout,
@@ -24,6 +24,7 @@ from typing import NamedTuple
 import numpy as np
 
 from ridethrough.gateway.connectors.kafka.groups import UNSEEN, PartitionGroups, bind_sources
+from ridethrough.gateway.connectors.kafka.keys import KeyHistory
 from ridethrough.gateway.connectors.kafka.progress import NEVER, PartitionProgress
 from ridethrough.gateway.formats.readings import Readings, concatenate_readings
 from ridethrough.model.arrays import BoolArray, FloatArray, IndexArray, IntArray
@@ -94,13 +95,13 @@ class SourceBinding:
 
     def __init__(self, progress: PartitionProgress, groups: PartitionGroups) -> None:
         self.timing = Timing(1, 0, 0, 0, 0)
+        self.keys = KeyHistory()
         self.seen_count = 0  # of the sources whose partition is known
         self._progress, self._groups = progress, groups
         self._batches: list[Batch] = []  # in the order of arrival
         indices, flags = np.zeros(0, np.int32), np.zeros(0, np.bool_)
         series = np.zeros((0, 0, 2), np.int64), np.zeros((0, 0, _LATER_WINDOW_COUNT), np.int64)
         self._tables = _Tables(indices, indices, flags, flags, np.zeros(0, np.int64), np.zeros((0, 0)), *series)
-        self._unkeyed: set[int] = set()  # the partitions that have had readings in a message without a key
         self._seen_sources = indices  # in the order in which their partitions became known
 
     def set_pipeline(self, timing: Timing, declared_counts: IntArray, metric_count: int) -> None:
@@ -144,10 +145,9 @@ class SourceBinding:
         """Call `restart_partitions` for every partition afterwards."""
         self._tables.partitions[:], self.seen_count = UNSEEN, 0
 
-    def add_readings(self, partition: int, readings: Readings, arrival_ns: int, is_keyed: bool) -> None:
-        """`is_keyed` says whether every message of `readings` has a key."""
-        if not is_keyed:
-            self._unkeyed.add(partition)
+    def add_readings(self, partition: int, readings: Readings, arrival_ns: int, has_new_key: bool = False) -> None:
+        """Pass the keys of the messages to `keys.record_keys` first. `has_new_key` marks the one that it selected."""
+        self.keys.record_sources(partition, readings.sources, len(self._tables.partitions), has_new_key)
         self._batches.append(Batch(partition, readings, False, arrival_ns))
         self.record_sources(partition, readings.sources)
 
@@ -165,7 +165,7 @@ class SourceBinding:
     def restart_partitions(self, is_changed: BoolArray) -> None:
         """The marked partitions are no longer read, or are read from the start of the open windows."""
         self._batches = [item for item in self._batches if item.partition < 0 or not is_changed[item.partition]]
-        self._unkeyed.difference_update(is_changed.nonzero()[0].tolist())
+        self.keys.forget_partitions(set(is_changed.nonzero()[0].tolist()))
         is_affected = np.append(is_changed, is_changed.all())[self._tables.partitions]
         for table in (self._tables.heads, self._tables.later_counts, self._tables.is_bound):
             table[is_affected] = 0
@@ -198,7 +198,7 @@ class SourceBinding:
             if limits != batch.limits or is_forced:
                 batch.limits, is_held = limits, np.zeros(len(batch.rows.sources), np.bool_)
                 group = self._groups.get_group(batch.partition)
-                is_pinned = proofs[batch.partition][2] and batch.partition not in self._unkeyed
+                is_pinned = proofs[batch.partition][2] and batch.partition not in self.keys.unkeyed
                 flags = int(batch.is_watermark), int(is_pinned)
                 settings = timing.window_ns, timing.lateness_ns, latest_ns, group, *flags
                 held_count, is_advanced = _hold_rows(
@@ -261,7 +261,7 @@ def load_kernels() -> None:
     groups.extend_partitions(1, True)
     groups.merge_groups([0])
     binding = SourceBinding(progress, groups)
-    binding.add_readings(0, concatenate_readings([]), 0, True)
+    binding.add_readings(0, concatenate_readings([]), 0)
     binding.release_rows(Instant(0, 0))
 
 

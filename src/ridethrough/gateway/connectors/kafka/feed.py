@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Collection
 from dataclasses import replace
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -41,7 +42,7 @@ class DecodedMessages(NamedTuple):
     readings: list[tuple[int, Readings]]  # each with its partition
     watermarks: list[tuple[int, int, IndexArray]]  # partition, timestamp and sources
     latest: dict[int, tuple[Message, Readings]]  # by partition: a message, and readings that end with its own
-    unkeyed: set[int]  # the partitions of the readings in messages without a key
+    new_key_indices: set[int]  # in `readings`, of the messages that `KeyHistory.record_keys` selected
 
 
 class PipelineFeed:
@@ -97,8 +98,8 @@ class PipelineFeed:
         """A dropped message's readings may be of any source of its partition, and as late as the readings after it."""
         self.update_binding()
         arrival_ns, now_ns = time.monotonic_ns(), self.pipeline.read_time_ns()
-        for partition, readings in messages.readings:
-            self._binding.add_readings(partition, readings, arrival_ns, partition not in messages.unkeyed)
+        for index, (partition, readings) in enumerate(messages.readings):
+            self._binding.add_readings(partition, readings, arrival_ns, index in messages.new_key_indices)
         for watermark in messages.watermarks:
             self._tracker.add_watermark(self.pipeline.name, *watermark, arrival_ns)
         for partition in self._dropped_counts:
@@ -191,13 +192,19 @@ class PipelineFeed:
         schema = self.pipeline.get_request_schema(watermark_ns)
         if self._reading_count < _UNFILTERED_READING_COUNT * min(self.schedule.deadline_ms / 1000, 1):
             schema = replace(schema, expiry_ms=0)
-        if not (decoded := await self._decoder.decode_bodies(bodies, schema)):
+        new_index = self._binding.keys.record_keys(partition, [message.key() for _, message in bodies])
+        decoded: list[Readings] = []
+        boundaries = () if new_index is None else (new_index, new_index + 1)
+        for start, stop in pairwise((0, *boundaries, len(bodies))):
+            parts = await self._decoder.decode_bodies(bodies[start:stop], schema) if start < stop else []
+            if parts and start == new_index:
+                result.new_key_indices.add(len(result.readings) + len(decoded))
+            decoded += parts
+        if not decoded:
             return
         result.readings.extend((partition, readings) for readings in decoded)
         if watermark_ns is not None:
             result.watermarks.extend((partition, watermark_ns, readings.sources) for readings in decoded)
-        if not all(message.key() for _, message in bodies):  # librdkafka's partitioner treats an empty key as none
-            result.unkeyed.add(partition)
         result.latest[partition] = bodies[-1][1], decoded[-1]
         self._reading_count += (reading_count := sum(len(readings.sources) for readings in decoded))
         costs = FORMAT_COSTS.get(self._settings.format, _CONVERTED_COSTS)
