@@ -1,7 +1,9 @@
 """Open-loop senders for each gateway input, and the check of the results against what they send."""
 
 import asyncio
+import base64
 import contextlib
+import io
 import itertools
 import math
 import multiprocessing
@@ -14,11 +16,13 @@ from pathlib import Path
 
 import aiohttp
 import confluent_kafka
+import fastavro
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 import uvloop
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, text_format
 
 from ridethrough.gateway.connectors.c37118.frames import FrameType, encode_frame
 from ridethrough.testbed.load.model import LoadModel
@@ -26,9 +30,31 @@ from ridethrough.testbed.load.schedule import WindowSchedule
 
 PMU_FRAME_RATE = 50
 KAFKA_TOPIC = "readings"
+MAPPING = {"source": "station.id", "timestamp": "time", "timestamp_unit": "iso8601", "value": "data.p"}
+_AVRO_FIELDS = {"source": "string", "timestamp_ns": "long", "value": "double"}
+_AVRO_SCHEMA = {
+    "type": "array",
+    "items": {
+        "type": "record",
+        "name": "Reading",
+        "fields": [{"name": name, "type": kind} for name, kind in _AVRO_FIELDS.items()],
+    },
+}
+_PROTOBUF_FILE = text_format.Parse(
+    """name: "reading.proto" syntax: "proto3" message_type { name: "Reading"
+    field { name: "source" number: 1 type: TYPE_STRING }
+    field { name: "timestamp_ns" number: 2 type: TYPE_INT64 }
+    field { name: "value" number: 3 type: TYPE_DOUBLE } }""",
+    descriptor_pb2.FileDescriptorProto(),
+)
+REGISTRY_SCHEMAS = [
+    {"id": 1, "schemaType": "AVRO", "schema": msgspec.json.encode(_AVRO_SCHEMA).decode()},
+    {"id": 2, "schemaType": "PROTOBUF", "schema": base64.b64encode(_PROTOBUF_FILE.SerializeToString()).decode()},
+]
 STALL_SIGNAL, RESUME_SIGNAL = signal.SIGUSR1, signal.SIGUSR2
 _MAX_QUEUED_TICKS = 60
 _CONNECTION_COUNT = 16
+_SEND_CONFIGURATION_2 = 5  # a C37.118.2 command
 _BALANCER_TIMEOUT_S, _BALANCER_PENALTY_S = 0.5, 1.0  # for one request, and for which a failed gateway is skipped
 
 
@@ -56,7 +82,7 @@ class LatencyHistogram:
 @dataclass(frozen=True)
 class Traffic:
     protocol: str  # http, kafka or c37118
-    encoding: str  # json, arrow, arrow-dictionary or frames
+    encoding: str  # json, mapped, avro, protobuf, arrow, arrow-dictionary, frames or datagrams
     readings_per_second: int
     message_size: int  # readings per message, at most
     sender_count: int = 4
@@ -95,11 +121,19 @@ def _make_encoder(encoding, names, share):
     dictionary = pa.array(names[share])
     codes = np.zeros(len(names), np.int32)
     codes[share] = np.arange(len(share))
-    prefixes = pa.array([f'{{"source":"{name}","timestamp_ns":' for name in names[share]])
+    prefix = '{"station":{"id":"%s"},"time":"' if encoding == "mapped" else '{"source":"%s","timestamp_ns":'
+    prefixes = pa.array([prefix % name for name in names[share]])
+    avro_schema = fastavro.parse_schema(_AVRO_SCHEMA)
+    (pool := descriptor_pool.DescriptorPool()).Add(_PROTOBUF_FILE)
+    protobuf_type = message_factory.GetMessageClass(pool.FindMessageTypeByName("Reading"))
 
     def encode_json(sources, timestamps, values):
         times, numbers = (pa.array(column).cast(pa.string()) for column in (timestamps, values))
-        lines = pc.binary_join_element_wise(prefixes.take(codes[sources]), times, ',"value":', numbers, "}\n", "")
+        fields = times, ',"value":', numbers, "}\n"
+        if encoding == "mapped":
+            times = pc.replace_substring(pa.array(timestamps, pa.timestamp("ns")).cast(pa.string()), " ", "T")
+            fields = times, 'Z","data":{"p":', numbers, "}}\n"
+        lines = pc.binary_join_element_wise(prefixes.take(codes[sources]), *fields, "")
         return lines.buffers()[2][: pc.sum(pc.binary_length(lines)).as_py()].to_pybytes()
 
     def encode_arrow(sources, timestamps, values):
@@ -113,7 +147,18 @@ def _make_encoder(encoding, names, share):
             writer.write_batch(batch)
         return sink.getvalue().to_pybytes()
 
-    return encode_json if encoding == "json" else encode_arrow
+    def encode_avro(sources, timestamps, values):
+        rows = zip(names[sources], timestamps.tolist(), values.tolist(), strict=True)
+        records = [dict(zip(_AVRO_FIELDS, row, strict=True)) for row in rows]
+        fastavro.schemaless_writer(stream := io.BytesIO(), avro_schema, records)
+        return struct.pack(">bi", 0, 1) + stream.getvalue()
+
+    def encode_protobuf(sources, timestamps, values):
+        record = protobuf_type(source=names[sources.item()], timestamp_ns=timestamps.item(), value=values.item())
+        return struct.pack(">bib", 0, 2, 0) + record.SerializeToString()
+
+    encoders = {"json": encode_json, "mapped": encode_json, "avro": encode_avro, "protobuf": encode_protobuf}
+    return encoders.get(encoding, encode_arrow)
 
 
 async def _generate_ticks(model, traffic, sender_index):
@@ -216,6 +261,18 @@ async def _send_kafka(model, traffic, sender_index, addresses, _):
         link.transmit(produce_tick, *tick)
 
 
+@dataclass(frozen=True)
+class _DatagramWriter:
+    transport: asyncio.DatagramTransport
+    address: tuple
+
+    def write(self, data):
+        self.transport.sendto(data, self.address)
+
+    def is_closing(self):
+        return False
+
+
 async def _serve_pmus(model, traffic, sender_index, addresses, _):
     """Serve on one port the streams of many devices. A command's IDCODE selects the device."""
     names = list(model.index.source_indices)
@@ -230,7 +287,18 @@ async def _serve_pmus(model, traffic, sender_index, addresses, _):
             await configure_client(reader, writer)
 
     async def configure_client(reader, writer):
-        id_code = int.from_bytes((await reader.readexactly(18))[4:6])
+        stream = send_configuration(writer, await reader.readexactly(18))
+        await reader.readexactly(18)
+        streams[writer] = stream
+
+    class CommandProtocol(asyncio.DatagramProtocol):
+        def datagram_received(self, command, address):
+            if int.from_bytes(command[14:16]) == _SEND_CONFIGURATION_2:
+                writer = _DatagramWriter(server, address)
+                streams[writer] = send_configuration(writer, command)
+
+    def send_configuration(writer, command):
+        id_code = int.from_bytes(command[4:6])
         sources = slice((id_code - 1) * traffic.message_size, id_code * traffic.message_size)
         stations = [
             struct.pack(">16s5H16s16s2I2H", name.encode(), index + 1, 15, 1, 1, 0, b"VA", b"MW", 0, 1, 1, 1)
@@ -238,12 +306,15 @@ async def _serve_pmus(model, traffic, sender_index, addresses, _):
         ]
         body = struct.pack(">IH", PMU_FRAME_RATE, len(stations)) + b"".join(stations) + PMU_FRAME_RATE.to_bytes(2)
         writer.write(encode_frame(FrameType.CONFIGURATION_2, id_code, int(time.time()), 0, body))
-        await reader.readexactly(18)
-        streams[writer] = id_code, sources
+        return id_code, sources
 
     host, _, port = addresses[sender_index].partition(":")
     blocks = np.zeros(len(names), [("status", ">u2"), ("phasor_and_frequency", ">f4", 4), ("analog", ">f4")])
-    async with await asyncio.start_server(accept_client, host, int(port), backlog=4096):
+    if traffic.encoding == "datagrams":
+        server, _ = await asyncio.get_running_loop().create_datagram_endpoint(CommandProtocol, (host, int(port)))
+    else:
+        server = await asyncio.start_server(accept_client, host, int(port), backlog=4096)
+    with contextlib.closing(server):
         for window in itertools.count(int(time.time()) + 1):
             blocks["analog"] = model.compute_means(window)[0]
             for stop in range(traffic.frames_per_write, PMU_FRAME_RATE + 1, traffic.frames_per_write):

@@ -25,7 +25,9 @@ from msgspec.structs import replace
 import ridethrough
 from benchmarks.ingestion.gateway_load import (
     KAFKA_TOPIC,
+    MAPPING,
     PMU_FRAME_RATE,
+    REGISTRY_SCHEMAS,
     RESUME_SIGNAL,
     STALL_SIGNAL,
     LatencyHistogram,
@@ -44,6 +46,7 @@ from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.workload import make_grid_workload
 from tests.gateway.connectors.kafka.brokers import KafkaCluster
+from tests.gateway.connectors.kafka.schema_registry import run_registry
 
 CONNECTION_SECONDS = 30  # at most; meanwhile a gateway has its whole capacity
 CASES = {
@@ -55,8 +58,15 @@ CASES = {
     "kafka-arrow": Traffic("kafka", "arrow", 2_000_000, 25_000),
     "kafka-json": Traffic("kafka", "json", 2_000_000, 10_000),
     "kafka-json-small": Traffic("kafka", "json", 20_000, 1),
+    "kafka-mapped": Traffic("kafka", "mapped", 2_000_000, 10_000),
+    "kafka-mapped-small": Traffic("kafka", "mapped", 20_000, 1),
+    "kafka-avro": Traffic("kafka", "avro", 100_000, 1000),
+    "kafka-avro-small": Traffic("kafka", "avro", 20_000, 1),
+    "kafka-protobuf-small": Traffic("kafka", "protobuf", 10_000, 1),
     "c37118-concentrators": Traffic("c37118", "frames", 2_000_000, 500),
     "c37118-devices": Traffic("c37118", "frames", 250_000, 1, sender_count=8),
+    "c37118-udp-concentrators": Traffic("c37118", "datagrams", 2_000_000, 500),
+    "c37118-udp-devices": Traffic("c37118", "datagrams", 50_000, 1, sender_count=8),
 }
 
 
@@ -87,11 +97,17 @@ def configure_gateway(traffic, pipeline, directory, arguments, stack):
         kafka.create_topic(KAFKA_TOPIC, [[0]] * traffic.sender_count, {"retention.ms": 20_000, "segment.bytes": 2**26})
         addresses = kafka.addresses
         topic = {"topic": KAFKA_TOPIC, "pipeline": pipeline.name, "format": traffic.encoding}
+        if traffic.encoding == "mapped":
+            topic |= {"format": "json", "mapping": MAPPING}
+        elif traffic.encoding in ("avro", "protobuf"):
+            (registry := stack.enter_context(run_registry())).schemas.extend(REGISTRY_SCHEMAS)
+            topic["schema_registry"] = registry.url
         settings["kafka"] = {"brokers": addresses, "inputs": [topic]}
     elif traffic.protocol == "c37118":
         allocator = stack.enter_context(contextlib.closing(PortAllocator(None)))
         addresses = [f"127.0.0.1:{allocator.allocate_port()}" for _ in range(traffic.sender_count)]
         shared = {"pipeline": pipeline.name, "channels": {"value": {"quantity": "analog", "name": "MW"}}}
+        shared["transport"] = "udp" if traffic.encoding == "datagrams" else "tcp"
         settings["pmus"] = [
             shared | {"address": addresses[device % len(addresses)], "id_code": device + 1}
             for device in range(math.ceil(len(pipeline.sources) / traffic.message_size))
