@@ -105,10 +105,17 @@ Small, with three faults 9 s apart, had 9 steps, which lost nothing. The second 
 | Steps that may move primaries | 80 with the domain down, and 90 after four steps of its return, with 60 to 150 moves each. Not taken: a moved primary can lose a window to a cut link or a slow worker, and a copy cannot. |
 | 1,000 links in a step | 71 after the first, not 65 |
 | 400 sweeps | No gain, in 2.5 times the time |
-| A price that changes by a constant factor | It overshot to 750 to 900 links, and the rejected step ended the sequence at 62 to 75. It is now proportional to the excess. |
+| A price that changes by a constant factor | It overshot to 750 to 900 links, and the rejected step ended the sequence at 62 to 75. It is now proportional to the excess, and the last pair within the limit replaces one above it. |
 | The primary's risks as constraints | Their constant and overstated losses raised the level below which the standby has no gradient. They are omitted. |
 | Sides from the primary's losses, not from the running copies | 51 after the first step |
 | Opening a copy's links slowly in the data plane, so that one commit could start all | Not built. A producer's rows are acknowledged, so `flush` would wait for those links. |
+
+On 16 seeds at 70%, the steps ended at 65 to 77 with the domain down, and at 84 to 89 after its return.
+
+**Through gateways, steps cost coverage.** On 38 VMs at half size, with five C37.118 gateways that shared their VMs with roots, a step cost up to 0.09 LCS: one gateway sent its rows
+100 to 200 ms late for about four windows. With the gateways on their own hosts, a step cost at most 0.011, apart from one on a host that was evicted afterwards. So with gateways a
+leaf's copy counts as three links. Computed, that lowers a step's new links from the senders from up to 160 to 100, and takes four or five steps after a return, not three.
+A weight of 6 gave 70 links and up to nine steps. Neither was measured on VMs.
 
 A standby that the repair left cold, because its cluster was full, used to stay there until a rebalance. It may now move.
 The first version committed an adjustment every 0.65 s in a fleet with only aggregates, whose epochs have no terms.
@@ -138,7 +145,7 @@ commit drains only the windows that had started at its workers, which activate b
 
 ## Open
 
-- Any membership change still cancels a rebalance, without which the worst case stays at 87 to 88 after one fault of a root's domain, and at 79 to 82 after two.
+- Any membership change still cancels a rebalance, without which the worst case stays at 84 to 89 after one fault of a root's domain, and at 79 to 82 after two.
 - With two clusters in a domain, a pause takes 0.49 to 0.56 s until a full result, and a crash 0.07 to 0.18. At a deadline that no repair meets, a worker's own probe timeout is
   0.7 s, of which each of a domain's n clusters gets 1/n. The standby epoch has 98.7% meanwhile, for an LCS of 0.004.
 - At 85% utilization a domain's loss sheds, and the rebalance then moves 1,600 to 1,900 operators for a worst case of 33 to 37.

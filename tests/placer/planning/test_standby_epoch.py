@@ -1,5 +1,6 @@
 import functools
 import itertools
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -67,11 +68,11 @@ def rebalance_state(state):
     return state if solution is None else proposal.build_state(solution, state.epoch.number + 1, 0)[0]
 
 
-def extend_copies(state):
+def extend_copies(state, settings=SETTINGS):
     """Return `state` and the result of each step that follows it."""
     change, states = MembershipChange(cause=CauseKind.ADJUSTMENT), [state]
     while len(states) <= MAX_STEP_COUNT:
-        proposal = Proposal(state, state.specification, change, SETTINGS)
+        proposal = Proposal(state, state.specification, change, settings)
         if (clusters := proposal.adjust_placement(checks_standbys=True)) is None:
             clusters = proposal.extend_copies(np.zeros(1, np.uint8))
         if clusters is None:
@@ -212,6 +213,17 @@ def test_steps_restore_the_protection_with_few_links_each_and_without_moving_a_p
         assert np.array_equal(after.epoch.operator_slots, before.epoch.operator_slots)
         assert steps.count_new_links(problem, before.pair, after.pair) <= 56
         assert_accepted(after)
+
+
+@pytest.mark.parametrize(("shards", "leaf_weight"), [((), 1), ((("outside",),), 3)])
+def test_a_step_counts_the_links_of_gateways_to_a_leaf(monkeypatch, shards, leaf_weight):
+    monkeypatch.setattr(steps, "count_new_links", count_links := mock.Mock(wraps=steps.count_new_links))
+    state = make_paired_state(1)
+    extend_copies(state, replace(SETTINGS, gateway_clusters=shards))
+    problem, _, _, weight = count_links.call_args.args
+    is_copied, input_counts = state.record.is_copied, np.diff(problem.topology.input_offsets)
+    expected_count = input_counts @ is_copied + leaf_weight * np.sum(is_copied & problem.is_leaf)
+    assert count_links(problem, state.pair[[0, 0]], state.pair, weight) == expected_count
 
 
 def test_a_step_creates_the_standby_epoch_of_a_pipeline_that_has_lost_every_copy(paired_state):

@@ -113,7 +113,10 @@ def improve_pair(
     weights = np.eye(len(problem.graphs)) if gateways else ()
     losses = [GatewayLosses(problem.inventory, gateways, row).compute_cut_shares(outages) for row in weights]
     objective = PairObjective(problem, capacities, is_placed, deadlines, previous, np.array(losses) if losses else None)
-    search = PairSearch(objective, start, seed) if is_fixed is None else StepSearch(objective, start, seed, is_fixed)
+    if is_fixed is None:
+        search = PairSearch(objective, start, seed)
+    else:
+        search = StepSearch(objective, start, seed, is_fixed, bool(gateways))
     initial = search.best.cost
     search.run(budget)
     pair, cost = search.best.pair, search.best.cost
