@@ -57,6 +57,31 @@ def test_a_gateway_that_was_cut_off_corrects_its_own_unknown():
     assert notifications[2].since_ms == notifications[0].since_ms
 
 
+def list_newest_states(notifications):
+    """Return what a receiver concludes from the greatest `window_end_ms`."""
+    end_ms = max(item.window_end_ms for item in notifications)
+    return {item.state for item in notifications if item.window_end_ms == end_ms}
+
+
+@pytest.mark.parametrize(("window_ms", "deadline_ms"), [(1000, 1000), (1000, 2500), (500, 1000)])
+@pytest.mark.parametrize("symbols", ["NL", "LN"])
+def test_the_greatest_window_end_has_the_state_after_a_change_around_a_gateway_s_outage(
+    window_ms, deadline_ms, symbols
+):
+    for length in range(6, 28):
+        windows = symbols[0] * length + symbols[1] * (40 - length)
+        notifications = select_changes(windows, range(10, 24), [replace(ALARM, for_ms=0)], window_ms, deadline_ms)
+        assert list_newest_states(notifications) == {"active" if symbols[1] == "L" else "clear"}, length
+
+
+def test_a_longer_deadline_does_not_undo_a_change():
+    """The update's first reports have the state of a window before the change."""
+    alarms, selector = [replace(ALARM, for_ms=0)], ChangeSelector("grid")
+    before, after = (list(run_windows("NNNNLLLLLL", alarms, 1000, deadline_ms)) for deadline_ms in (1000, 2500))
+    notifications = [item for report in (*before[:5], *after[5:]) for item in selector.add_report(report)]
+    assert summarize_changes(notifications) == [("clear", 1), ("active", 5)]
+
+
 def test_no_change_is_lost_when_many_alarms_change_together():
     alarms = [replace(ALARM, name=f"a{index}", for_ms=0) for index in range(300)]
     assert len(select_changes("LNLLLL", range(5), alarms, 100, 250)) == 3 * len(alarms)

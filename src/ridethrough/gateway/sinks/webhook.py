@@ -46,6 +46,8 @@ class ChangeSelector:
         self._report: AlarmReport | None = None
         self._states: dict[str, str] = {}  # by alarm, as last sent
         self._ends_ms: dict[str, int] = {}  # by alarm, of the latest change that a report had
+        # By alarm, what a receiver concludes: the greatest `window_end_ms` sent, and its state, or None if it had two.
+        self._newest: dict[str, tuple[int, str | None]] = {}
 
     def add_report(self, report: AlarmReport) -> list[Notification]:
         if (previous := self._report) and previous.end_ms < report.end_ms:
@@ -58,10 +60,12 @@ class ChangeSelector:
             if (end_ms := change.window_end_ms or 0) > self._ends_ms.get(change.alarm, 0):
                 self._ends_ms[change.alarm] = end_ms
                 notifications += self._select_change(change)
+        state_end_ms = report.end_ms - report.lag_ms
         for change in report.current:  # differs if this gateway alone missed results, or if the state has restarted
-            if self._states.get(change.alarm, "unknown") != change.state:
+            newest_end_ms, newest_state = self._newest.get(change.alarm, (0, "unknown"))
+            if newest_state != change.state and state_end_ms > newest_end_ms:
                 self._ends_ms[change.alarm] = change.window_end_ms or 0
-                notifications += self._select_change(replace(change, window_end_ms=report.end_ms))
+                notifications.append(self._create_notification(replace(change, window_end_ms=state_end_ms)))
         return notifications
 
     def expire_report(self, now_ms: float) -> list[Notification]:
@@ -71,11 +75,17 @@ class ChangeSelector:
         return [item for change in report.current if change.window_end_ms for item in self._select_change(change)]
 
     def _select_change(self, change: AlarmChange) -> list[Notification]:
-        if self._states.get(change.alarm) == change.state:
-            return []
-        self._states[change.alarm] = change.state
+        return [] if self._states.get(change.alarm) == change.state else [self._create_notification(change)]
+
+    def _create_notification(self, change: AlarmChange) -> Notification:
+        self._states[change.alarm], end_ms = change.state, change.window_end_ms or 0
+        newest_end_ms, newest_state = self._newest.get(change.alarm, (0, None))
+        if end_ms > newest_end_ms:
+            self._newest[change.alarm] = end_ms, change.state
+        elif end_ms == newest_end_ms and change.state != newest_state:
+            self._newest[change.alarm] = end_ms, None
         key = f"{self._pipeline}/{change.alarm}/{change.window_end_ms}/{change.state}"
-        return [Notification(key, self._pipeline, change.alarm, change.state, change.window_end_ms, change.since_ms)]
+        return Notification(key, self._pipeline, change.alarm, change.state, change.window_end_ms, change.since_ms)
 
 
 class Webhook:

@@ -28,6 +28,7 @@ class AlarmReport(msgspec.Struct, frozen=True):
     current: list[AlarmChange]  # the latest change of each alarm
     gap_ends_ms: list[int]  # for each of `current`, the end of the first window after its last usable one
     changes: list[AlarmChange]  # the recent ones; each alarm's are in order
+    lag_ms: int = 0  # `current` is the state after the window that ends this long before `end_ms`
 
     def apply_expiry(self, now_ms: float) -> "AlarmReport":
         """Return the report as of `now_ms`. An operator without input sends nothing, so readers add that change."""

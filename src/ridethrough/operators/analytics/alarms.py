@@ -100,6 +100,7 @@ class AlarmOperator:
             [item.current for item in progress],
             [start_ms + self._window_ms for start_ms in gap_starts],
             changes,
+            0 if self._lag_ms == self._window_ms else self._lag_ms,
         )
 
     def commit_window(self, window: OperatorWindow) -> None:
