@@ -82,7 +82,7 @@ replica of [W150](W150-reopened-replica-covers-a-part.md) would have waited. Kaf
 costs neither an epoch nor a wait. A covered window is one replica's whole copy. So it has every reading that *all* replicas accepted, as with Kafka's `acks=all`, and
 a sender can tell which those are. In each remaining case one replica missed the reading or refused it as `late`.
 
-**No system with these two properties can promise more.** Each case has a second run in which that reading does not exist and the assertion holds:
+**The first case below cannot be known; the other two are a trade-off.** Each case has a second run in which that reading does not exist and the assertion holds:
 
 | Only replica 1 has the reading, and | In the second run | That run must be covered, since |
 |---|---|---|
@@ -90,7 +90,8 @@ a sender can tell which those are. In each remaining case one replica missed the
 | lags beyond the report time | the same | a lagging replica delays no result beyond that time |
 | replica 0 refuses it as `late` after its result | there is no further reading | a complete copy waits for nobody |
 
-Until the result leaves, the leaf gets the same row in both runs. A wait for every replica would close the last two, but a crashed replica would then cost its windows
-until an epoch removed it, which is what the mode avoids. Gateways without `?redundant=true` do that: a reading is acknowledged once every owner has it.
+Until the result leaves, the leaf gets the same row in both runs. In the last two, the other copy arrives before the deadline, so a leaf that waited for every
+replica could cover the window whole. But each result would then take as long as the slowest replica, and after a crash until its release, which leaves no time for a
+failover or a slow operator. That wait was [deleted](../deleted-reconciliation.md) for these costs. Gateways without `?redundant=true` do that: a reading is acknowledged once every owner has it.
 
-The four expected failures are now these pairs of runs, in `test_a_window_has_every_reading_that_all_replicas_have_accepted`.
+Nothing changed in the behavior. The four expected failures are now these pairs of runs, in `test_a_window_has_every_reading_that_all_replicas_have_accepted`.

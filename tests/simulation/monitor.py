@@ -81,6 +81,8 @@ class _GroupDecoder(RecordDecoder):
 
 
 class Monitor(logging.Handler):
+    permits_lease_refusals = False  # set if more than one domain may fail, so that a gateway may be unable to join
+
     def __init__(self, scheduler):
         super().__init__()
         self.acknowledgements = AcknowledgementLog()
@@ -105,10 +107,9 @@ class Monitor(logging.Handler):
         self.violations.append(Violation(kind, message, self._scheduler.wall_time))
 
     def emit(self, record):
-        # A gateway rightly logs an error while its cluster is removed, or while it cannot replace a silent one.
-        is_expected = any(
-            text in record.getMessage() for text in ("the inventory has no cluster", "may renew its lease")
-        )
+        # A gateway rightly logs an error while an inventory change has removed its cluster.
+        is_expected = "the inventory has no cluster" in record.getMessage()
+        is_expected |= self.permits_lease_refusals and "may renew its lease" in record.getMessage()
         if record.levelno >= logging.ERROR and not is_expected:
             details = "".join(traceback.format_exception(record.exc_info[1])) if record.exc_info else ""
             self.report_violation(CORE_ERROR, f"{record.name} logged: {record.getMessage()}\n{details}".strip())

@@ -25,7 +25,7 @@ from tests.simulation.faults import FaultInjector
 from tests.simulation.leaks import find_leaks
 from tests.simulation.link_faults import compute_placed_coverage, measure_lost_coverage
 from tests.simulation.monitor import CORE_ERROR, LIVENESS, UNBOUNDED_STATE, Monitor
-from tests.simulation.schedule import Fault
+from tests.simulation.schedule import ROOT_TARGETS, Fault
 from tests.simulation.scheduler import START_WALL_TIME, VIRTUAL_ASYNCIO, Scheduler
 
 POLL_INTERVAL = 0.05
@@ -54,6 +54,8 @@ def run_schedule(schedule, script=None, cluster_type=VirtualCluster, monitor_typ
     """`script(cluster)` runs after the deployment, before the faults of `schedule`."""
     scheduler = Scheduler(schedule.seed)
     monitor = monitor_type(scheduler)
+    targets = [fault.target for fault in schedule.faults]
+    monitor.permits_lease_refusals = len(targets) > 1 or any(item not in ("domain", *ROOT_TARGETS) for item in targets)
     simulation = Simulation(cluster_type(schedule, scheduler, monitor))
     with _capture_logs(monitor), _replace_timed_search(scheduler.random), _replace_asyncio(scheduler):
         try:

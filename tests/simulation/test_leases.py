@@ -58,6 +58,7 @@ def test_no_new_gateway_acknowledges_the_sources_of_those_that_are_cut_off_with_
     """Without a `delay`, it joins before the placers notice the partition."""
 
     def isolate_placers(cluster):
+        cluster.monitor.permits_lease_refusals = True
         cluster.scheduler.run_for(WARMUP_SECONDS)
         successor, former_names = create_successor(cluster), {host.name for host in cluster.receivers}
         minority = [*cluster.placers, successor, cluster.workers[0]]
@@ -80,6 +81,7 @@ def test_no_new_gateway_acknowledges_the_sources_of_those_that_are_cut_off_with_
 @pytest.mark.parametrize("remedy", ["restart", "drain"])
 def test_a_new_gateway_replaces_those_that_failed_with_their_relays_once_these_return_or_are_drained(mode, remedy):
     def fail_relays(cluster):
+        cluster.monitor.permits_lease_refusals = True
         cluster.scheduler.run_for(WARMUP_SECONDS)
         successor, former = create_successor(cluster), list(cluster.receivers)
         relays = {address for host in former for address in host.process.node.membership.probe.follower.relay_addresses}
