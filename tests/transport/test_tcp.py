@@ -111,10 +111,23 @@ async def test_a_node_failure_in_a_message_handler_stops_the_node():
 async def test_a_link_reports_progress_only_while_its_output_is_in_transit():
     server, client, link = await connect_networks()
     async with asyncio.timeout(30):
-        while link.measure_progress_age() is not None:
+        while link.transport is None or link.measure_progress_age() is not None:
             await asyncio.sleep(0.01)
     link.send(StateRecords(client.keychain.incarnation, [FragmentRecord(0, memoryview(bytes(32 << 20)))]))
     link.flush()
     assert link.measure_progress_age() < 30
     client.stop()
     server.stop()
+
+
+async def test_a_link_whose_host_has_answered_is_not_stalled_during_its_tls_handshake(network, listener):
+    link = network.connect(f"{HOST}:{listener.getsockname()[1]}")
+    assert link.measure_progress_age() == math.inf
+    listener.setblocking(False)
+    async with asyncio.timeout(30):
+        connection, _ = await network.loop.sock_accept(listener)
+        with connection:
+            assert await network.loop.sock_recv(connection, 1)  # of the ClientHello
+            assert link.measure_progress_age() is None
+        await network.node.closed.wait()
+    assert link.measure_progress_age() == math.inf

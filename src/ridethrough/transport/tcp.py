@@ -150,6 +150,7 @@ class TcpLink(asyncio.Protocol):
         self.address = address
         self.transport: asyncio.Transport | None = None
         self.is_closed = False
+        self.has_reached_host = False  # of an outgoing link with TLS: whether its TCP handshake has completed
         self._descriptor = -1  # valid while `transport` is open
         self._output = bytearray()
         self._is_writing_paused = False
@@ -189,6 +190,8 @@ class TcpLink(asyncio.Protocol):
         self.network.schedule_flush(self)
 
     def measure_progress_age(self) -> float | None:
+        if self.has_reached_host and self.transport is None and not self.is_closed:
+            return None  # the TLS handshake waits for one of the two processes, so another route would not help
         if sys.platform == "linux" and self.transport is not None and not self.transport.is_closing():
             try:
                 if fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, _NO_BYTES) == _NO_BYTES:  # none is unacknowledged
@@ -493,6 +496,7 @@ class TcpNetwork:
             check_encryption(self.config, host)
             async with asyncio.timeout(CONNECT_TIMEOUT):
                 connection = await link.connect_socket(host, port)
+            link.has_reached_host = self.client_context is not None
             _configure_socket(connection, KEEPALIVE_IDLE_S)
             context, add_step = self.client_context, self._handshake_steps.add_step
             protocol = link if context is None else TlsTransport(link, context, host, add_step)
