@@ -13,7 +13,18 @@ from ridethrough.model.data.summary import Summary
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport.compression import compress_message, expand_message
 from ridethrough.transport.framing import MAX_FRAME_BYTES
-from ridethrough.transport.messages import Compressed, Partial, Partials, Ping, Pong, RecordFrame, RowFrame, Stage
+from ridethrough.transport.messages import (
+    Compressed,
+    Forward,
+    ForwardedReadings,
+    Partial,
+    Partials,
+    Ping,
+    Pong,
+    RecordFrame,
+    RowFrame,
+    Stage,
+)
 from ridethrough.transport.node import ProtocolError
 from ridethrough.transport.tcp import TcpLink, TcpNetwork
 
@@ -87,6 +98,15 @@ def test_rows_and_raw_readings_are_compressed_by_column(row_count):
     compressed = compress_message(rows := RowFrame(1, 1, b"digest", 7, values.tobytes(), b"", raw))
     assert expand_message(compressed) == ENCODER.encode(rows)
     assert len(compressed.payload) < 0.65 * len(ENCODER.encode(rows))
+
+
+def test_forwarded_readings_take_less_than_half_of_their_bytes():
+    sources, timestamps = np.arange(1000, dtype="<i4").repeat(5), np.tile(np.arange(5) * 2 * 10**7, 1000) + 18 * 10**17
+    values = np.random.default_rng(0).normal(60, 0.02, len(sources))
+    readings = ForwardedReadings(sources.tobytes(), b"", timestamps.tobytes(), values.tobytes(), 0, None, b"digest")
+    compressed = compress_message(frame := Forward(1, "grid", b"digest", 1, readings))
+    assert expand_message(compressed) == ENCODER.encode(frame)
+    assert len(compressed.payload) < 0.5 * len(ENCODER.encode(frame))
 
 
 def test_malformed_and_oversized_payloads_are_refused():

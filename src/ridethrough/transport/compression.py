@@ -12,14 +12,14 @@ import zstandard
 from ridethrough.model.data.operator_state import InputRecord
 from ridethrough.model.encoding import ENCODER
 from ridethrough.transport.framing import MAX_FRAME_BYTES
-from ridethrough.transport.messages import Compressed, Message, Partials, RecordFrame, RowFrame, StateRecords
+from ridethrough.transport.messages import Compressed, Forward, Message, Partials, RecordFrame, RowFrame, StateRecords
 from ridethrough.transport.node import ProtocolError
 
-MIN_COMPRESSED_BYTES = 4096  # of source means
+MIN_COMPRESSED_BYTES = 4096  # of source means, or of the values that a gateway forwards
 MIN_COMPRESSED_INPUT_BYTES = 64 << 10  # of an input that goes to a standby; a leaf's is usually smaller
 MIN_COMPRESSED_ROW_BYTES = 32 << 10  # below this, compression costs more CPU time than the rest of the frame's path
 COLUMN_COUNT = 16  # the bytes of a raw reading, of a source mean, and of two words of a row
-COMPRESSIBLE_MESSAGES = frozenset({RecordFrame, RowFrame, Partials, StateRecords})
+COMPRESSIBLE_MESSAGES = frozenset({RecordFrame, RowFrame, Partials, StateRecords, Forward})
 
 
 class _Contexts(threading.local):
@@ -42,6 +42,8 @@ def _is_large(message: Message) -> bool:
         return len(message.records) >= MIN_COMPRESSED_BYTES
     if type(message) is RowFrame:
         return len(message.rows) + len(message.raw) >= MIN_COMPRESSED_ROW_BYTES
+    if type(message) is Forward:
+        return len(message.readings.values) >= MIN_COMPRESSED_BYTES
     if type(message) is StateRecords:
         return any(
             type(item) is InputRecord and len(item.data) >= MIN_COMPRESSED_INPUT_BYTES for item in message.records

@@ -78,7 +78,7 @@ PERMITTED_MESSAGES: dict[Role, tuple[type[Message], ...]] = {
     Role.READER: _SUBSCRIBER_MESSAGES,
     Role.GATEWAY: (
         *(TimeRequest, Watch, Ping, GatewayHeartbeat, GatewayProbe, Forward, PartitionReport),
-        *(ConnectorRequest, InputReport, LeaseRequest),
+        *(ConnectorRequest, InputReport, LeaseRequest, Compressed),
     ),
 }
 # A server accepts these only if their `incarnation` is the sender's own.
