@@ -1,11 +1,8 @@
 """HTTP handlers for readings and watermarks, with limits for each client."""
 
 import asyncio
-import gzip
-import io
 import math
 import time
-import zlib
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -14,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from ridethrough.gateway.config import IngestLimits
+from ridethrough.gateway.connectors.http.content_encodings import DECOMPRESSORS, decompress_body
 from ridethrough.gateway.connectors.http.limits import ExpiringMap, TokenBucket
 from ridethrough.gateway.formats.digest import compute_fingerprint
 from ridethrough.gateway.formats.readings import UNKNOWN
@@ -108,8 +106,8 @@ class IngestHandlers:
     async def _read_body(self, request: web.Request, usage: _ClientUsage, max_bytes: int) -> AsyncIterator[bytes]:
         """Yield the decompressed body, which counts against the client's buffer limit until the block ends."""
         encoding = request.headers.get("Content-Encoding", "identity").lower()
-        if encoding not in ("identity", "gzip"):
-            raise HttpError(415, f"Content-Encoding is {quote_value(encoding)}; expected gzip or none")
+        if encoding not in ("identity", *DECOMPRESSORS):
+            raise HttpError(415, f"Content-Encoding is {quote_value(encoding)}; expected zstd, gzip or none")
         _check_size(request.content_length or 0, max_bytes)
         reserved_bytes = 0
 
@@ -124,9 +122,9 @@ class IngestHandlers:
 
         try:
             body = await _receive_body(request, self._limits.request_timeout_s, reserve_bytes)
-            if encoding == "gzip":
+            if encoding != "identity":
                 async with usage.decompression_lock:
-                    body = await asyncio.to_thread(_decompress_body, body, max_bytes + 1)
+                    body = await decompress_body(body, encoding, max_bytes + 1)
                 reserve_bytes(max(len(body), reserved_bytes))
             yield body
         finally:
@@ -152,13 +150,6 @@ async def _receive_body(request: web.Request, timeout_s: float, reserve_bytes: C
     except (web.RequestPayloadError, ConnectionError) as error:
         raise InvalidInputError(f"cannot read the body: {error}") from None
     return b"".join(chunks)
-
-
-def _decompress_body(body: bytes, max_bytes: int) -> bytes:
-    try:
-        return gzip.GzipFile(fileobj=io.BytesIO(body)).read(max_bytes)
-    except (OSError, EOFError, zlib.error) as error:
-        raise InvalidInputError(f"the body is not valid gzip data: {error}") from None
 
 
 def _check_size(byte_count: int, max_bytes: int) -> None:
