@@ -9,7 +9,7 @@ from ridethrough.placer.gateways.connector_owners import OwnerPlanner
 from ridethrough.placer.gateways.preferences import GatewayPool
 from ridethrough.testbed.cluster import ClusterOptions
 from ridethrough.testbed.hosting.topology import build_topology
-from ridethrough.testbed.ingest import build_connectors
+from ridethrough.testbed.ingest import build_connectors, select_gateways
 from ridethrough.testbed.load.model import LoadModel, PipelineIndex
 from ridethrough.testbed.load.profile import LoadProfile
 from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
@@ -21,6 +21,7 @@ from tests.placer.gateways.fleet import make_member
     ("options", "message"),
     [
         (ScenarioOptions(ingest="http"), "at least one --gateway"),
+        (ScenarioOptions(ingest="paired-http", cluster=ClusterOptions(gateway_clusters=(None,))), "at least two"),
         (
             ScenarioOptions(ingest="c37118", producer_copies=2, cluster=ClusterOptions(gateway_clusters=(None,))),
             "--producer-copies is 2",
@@ -58,3 +59,10 @@ def test_each_concentrator_has_two_gateways_in_different_power_domains():
     assert all((model.compute_counts(window) == model.mean_counts).all() for window in range(11))
     assert (model.mean_counts >= model.index.required_counts).all()
     assert model.mean_counts.sum() == pytest.approx(model.index.rates.sum(), rel=0.05)
+
+
+def test_paired_senders_use_every_gateway_equally_and_two_power_domains_each():
+    clusters = (inventory := make_workload()[1]).clusters[:4]  # two in each power domain
+    pairs = [select_gateways("paired-http", inventory, [item.name for item in clusters], share) for share in range(4)]
+    assert all(clusters[first].domains[0] != clusters[second].domains[0] for first, second in pairs)
+    assert sorted(index for pair in pairs for index in pair) == [0, 0, 1, 1, 2, 2, 3, 3]

@@ -26,7 +26,7 @@ from ridethrough.testbed.history.observation import describe_inventory, record_r
 from ridethrough.testbed.history.recorder import RecorderConfig, run_recorder
 from ridethrough.testbed.history.report import Promise, Violation
 from ridethrough.testbed.hosting.topology import NodeKind, NodeSpec
-from ridethrough.testbed.ingest import build_connectors, build_kafka_document, validate_ingest
+from ridethrough.testbed.ingest import build_connectors, build_kafka_document, select_gateways, validate_ingest
 from ridethrough.testbed.injector import Injector
 from ridethrough.testbed.load.generator import GeneratorConfig, choose_process_count, run_generator
 from ridethrough.testbed.load.kinds import IngestKind
@@ -104,6 +104,7 @@ class ScenarioRun:
         self._profile = self._options.load
         if self._options.ingest == "c37118":
             self._profile = msgspec.structs.replace(self._profile, has_frame_rates=True)
+        self._inventory = inventory
         self.cluster = LocalCluster(inventory, self._create_cluster_options(), self._options.data_directory)
         default_directory = self.cluster.directory.path / "history" / time.strftime("%Y%m%dT%H%M%S")
         self.history_directory = (self._options.history_directory or default_directory).absolute()
@@ -256,6 +257,7 @@ class ScenarioRun:
         share_count = len(self.cluster.options.producer_clusters) // options.producer_copies
         load_start_time = self._fleet.start_time if self._fleet else time.time()
         for node in producers:
+            gateways = select_gateways(options.ingest, self._inventory, options.cluster.gateway_clusters, node.index)
             generator_config = GeneratorConfig(
                 client=load_config(directory / f"{Role.PRODUCER}.toml", ClientConfig),
                 pipeline_file=str(pipeline_path),
@@ -266,7 +268,7 @@ class ScenarioRun:
                 ingest=options.ingest,
                 is_redundant=options.producer_copies > 1,
                 producer_id=node.name,
-                gateway_urls=tuple(map(self.cluster.get_gateway_url, range(len(options.cluster.gateway_clusters)))),
+                gateway_urls=tuple(map(self.cluster.get_gateway_url, gateways)),
                 device_address=self.cluster.topology.get_address(node, "devices"),
                 kafka_topic=options.kafka_topic,
                 round_trip_ms=options.cluster.round_trip_ms,

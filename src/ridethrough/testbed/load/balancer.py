@@ -1,12 +1,13 @@
 """Posts requests to gateways as a load balancer with retries and health checks does."""
 
 import asyncio
-import itertools
 import logging
+import math
 import time
-from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections import Counter, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from typing import NamedTuple
 
 import aiohttp
@@ -17,7 +18,6 @@ from ridethrough.transport.tls import create_client_context
 logger = logging.getLogger(__name__)
 
 RETRY_DELAY_S = 0.02  # after an attempt has failed at every gateway
-HEALTH_CHECK_INTERVAL_S = 0.5
 _RESPONSE_TIME_COUNT = 16
 _DRAIN_TIMEOUT_S = 1.0  # added to an attempt's timeout; a gateway takes at least this long to answer 504
 
@@ -38,6 +38,10 @@ def _create_delays(round_trip: float, has_tls: bool) -> aiohttp.TraceConfig:
     return delays
 
 
+def compute_attempt_timeout(deadline_s: float) -> float:
+    return 2 * deadline_s + _DRAIN_TIMEOUT_S
+
+
 def open_session(config: ClientConfig, timeout_s: float, round_trip: float = 0.0) -> aiohttp.ClientSession:
     """`round_trip` is added to each request, and to each handshake of a connection."""
     return aiohttp.ClientSession(
@@ -50,11 +54,12 @@ def open_session(config: ClientConfig, timeout_s: float, round_trip: float = 0.0
 
 
 class Balancer:
-    """Takes the gateways in turn, and skips one that has failed or timed out until it passes a health check.
+    """Selects the gateway with the fewest open attempts, and among those the least recently used.
 
-    An attempt that has timed out stays open, so that an overloaded gateway's work is not wasted. Each doubles the
-    timeout, because copies would keep the gateways overloaded. An attempt also outlasts its request: cancelling it
-    would close its connection, and a new one needs several round trips for its handshakes and its TCP window.
+    It skips one whose health check is overdue, and one that has failed or timed out. A new connection needs several
+    round trips for its handshakes and its TCP window. So a gateway that passes its check again first gets a copy of a
+    request, and an attempt outlasts its timeout and its request: cancelling it would close its connection.
+    Each open attempt doubles the timeout, because copies would keep overloaded gateways overloaded.
     """
 
     def __init__(
@@ -62,11 +67,13 @@ class Balancer:
     ) -> None:
         """With `is_proxied`, another balancer may have retried any request."""
         self._is_proxied = is_proxied
-        self._session, self._urls, self._min_retry_timeout_s = session, list(urls), retry_timeout_s
+        self._session, self._min_retry_timeout_s = session, retry_timeout_s
+        self._urls = dict.fromkeys(urls)  # the least recently used first
         self._response_times: deque[float] = deque(maxlen=_RESPONSE_TIME_COUNT)
         self._unhealthy_urls: set[str] = set()
-        self._request_indices = itertools.count()
-        self._open_attempts: set[asyncio.Task[bytes | None]] = set()
+        self._recovered_urls: set[str] = set()  # unhealthy ones that have passed a check since their last attempt
+        self._check_start_times: dict[str, float] = {}  # of the unanswered checks
+        self._open_attempts: dict[asyncio.Task[bytes | None], str] = {}
 
     @property
     def response_time(self) -> float:
@@ -77,25 +84,41 @@ class Balancer:
     def _retry_timeout_s(self) -> float:
         return max(self._min_retry_timeout_s, 2 * self.response_time)
 
-    async def post_request(self, path: str, body: bytes, content_type: str) -> Response:
-        """Retry until a gateway answers with status 200."""
+    async def post_request(
+        self, path: str, body: bytes, headers: Mapping[str, str], timeout_s: float = math.inf
+    ) -> Response:
+        """Retry until a gateway answers with status 200. The caller cancels this after `timeout_s`.
+
+        An open attempt is repeated only while that leaves time for an answer, and as much again for the result.
+        """
         attempts: dict[asyncio.Task[bytes | None], str] = {}
         attempt_count, start_time = int(self._is_proxied), time.monotonic()
+
+        def start_attempt(url: str) -> None:
+            nonlocal attempt_count
+            attempt_count += 1
+            task = asyncio.create_task(self._post_attempt(url, path, body, headers))
+            attempts[task] = self._open_attempts[task] = url
+            task.add_done_callback(self._open_attempts.pop)
+            self._urls[url] = self._urls.pop(url)
+            self._recovered_urls.discard(url)
+
         try:
             while True:
                 for url in self._order_urls():
-                    if url in attempts.values():
+                    is_useful = not attempts or time.monotonic() - start_time + 2 * self.response_time < timeout_s
+                    if url in attempts.values() or not is_useful:
                         continue
-                    attempts[task := asyncio.create_task(self._post_attempt(url, path, body, content_type))] = url
-                    self._open_attempts.add(task)
-                    task.add_done_callback(self._open_attempts.discard)
-                    attempt_count += 1
-                    if (reply := await self._wait_for_reply(attempts)) is not None:
+                    start_attempt(url)
+                    for recovered_url in self._recovered_urls.difference(attempts.values()):
+                        start_attempt(recovered_url)
+                    retry_timeout_s = self._retry_timeout_s * 2 ** (len(attempts) - 1)
+                    if (reply := await self._wait_for_reply(attempts, retry_timeout_s)) is not None:
                         return Response(reply, attempt_count > 1)
                     self._unhealthy_urls.add(url)
-                if len(attempts) < len(self._urls):
+                if not attempts:
                     await asyncio.sleep(RETRY_DELAY_S)
-                elif (reply := await self._wait_for_reply(attempts)) is not None:
+                elif (reply := await self._wait_for_reply(attempts, RETRY_DELAY_S)) is not None:
                     return Response(reply, attempt_count > 1)
         except asyncio.CancelledError:
             self._response_times.append(time.monotonic() - start_time)  # a lower bound
@@ -105,23 +128,27 @@ class Balancer:
         for task in self._open_attempts:
             task.cancel()
 
-    async def monitor_health(self, url: str) -> None:
+    async def monitor_health(self, session: aiohttp.ClientSession, url: str) -> None:
+        """`session` is not that of the requests, whose connections a check would occupy."""
         while True:
-            await asyncio.sleep(HEALTH_CHECK_INTERVAL_S)
-            if url in self._unhealthy_urls:
-                with suppress(aiohttp.ClientError, TimeoutError):
-                    async with asyncio.timeout(self._retry_timeout_s), self._session.get(f"{url}/healthz"):
-                        self._unhealthy_urls.discard(url)
+            await asyncio.sleep(self._min_retry_timeout_s)
+            self._check_start_times.setdefault(url, time.monotonic())
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with session.get(f"{url}/healthz") as response:
+                    await response.read()
+                del self._check_start_times[url]
+                if url in self._unhealthy_urls and url not in self._open_attempts.values():
+                    self._recovered_urls.add(url)
 
     def _order_urls(self) -> list[str]:
-        healthy = [url for url in self._urls if url not in self._unhealthy_urls]
-        candidates = healthy or self._urls
-        start = next(self._request_indices) % len(candidates)
-        return list(dict.fromkeys([*candidates[start:], *candidates[:start], *self._urls]))
+        attempt_counts, limit = Counter(self._open_attempts.values()), time.monotonic() - self._min_retry_timeout_s
+        overdue_urls = {url for url, start_time in self._check_start_times.items() if start_time < limit}
+        return sorted(
+            self._urls, key=lambda url: (url in overdue_urls, url in self._unhealthy_urls, attempt_counts[url])
+        )
 
-    async def _wait_for_reply(self, attempts: dict[asyncio.Task[bytes | None], str]) -> bytes | None:
-        """Remove the finished tasks from `attempts`. Return None after a failure or the retry timeout."""
-        timeout = self._retry_timeout_s * 2 ** (len(attempts) - 1)
+    async def _wait_for_reply(self, attempts: dict[asyncio.Task[bytes | None], str], timeout: float) -> bytes | None:
+        """Remove the finished tasks from `attempts`. Return None after a failure or `timeout`."""
         done, _ = await asyncio.wait(attempts, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
             del attempts[task]
@@ -129,17 +156,19 @@ class Balancer:
                 return reply
         return None
 
-    async def _post_attempt(self, url: str, path: str, body: bytes, content_type: str) -> bytes | None:
+    async def _post_attempt(self, url: str, path: str, body: bytes, headers: Mapping[str, str]) -> bytes | None:
         start_time = time.monotonic()
         try:
-            async with self._session.post(url + path, data=body, headers={"Content-Type": content_type}) as response:
+            async with self._session.post(url + path, data=body, headers=headers) as response:
                 reply = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             if url not in self._unhealthy_urls:
                 logger.warning("a request failed", extra={"url": url + path, "error": str(error)})
+            self._unhealthy_urls.add(url)
             return None
         self._response_times.append(time.monotonic() - start_time)
         self._unhealthy_urls.discard(url)
+        self._recovered_urls.discard(url)
         return reply
 
 
@@ -147,10 +176,10 @@ class Balancer:
 async def open_balancer(
     config: ClientConfig, urls: Sequence[str], deadline_s: float, is_proxied: bool = False, round_trip: float = 0.0
 ) -> AsyncIterator[Balancer]:
-    timeout_s = 2 * deadline_s + _DRAIN_TIMEOUT_S
-    async with open_session(config, timeout_s, round_trip) as session, asyncio.TaskGroup() as group:
+    create_session = partial(open_session, config, compute_attempt_timeout(deadline_s), round_trip)
+    async with create_session() as session, create_session() as check_session, asyncio.TaskGroup() as group:
         balancer = Balancer(session, urls, deadline_s / 5, is_proxied)
-        monitors = [group.create_task(balancer.monitor_health(url)) for url in urls]
+        monitors = [group.create_task(balancer.monitor_health(check_session, url)) for url in urls]
         try:
             yield balancer
         finally:

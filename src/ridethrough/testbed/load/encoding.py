@@ -4,11 +4,14 @@ import importlib.util
 
 import msgspec
 import numpy as np
+import zstandard
 
 from ridethrough.gateway.formats.records import Reading
 from ridethrough.model.arrays import NO_INDICES, IntArray
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.testbed.load.schedule import Batch
+
+JSON_HEADERS = {"Content-Type": "application/json"}
 
 
 class JsonEncoder:
@@ -24,6 +27,11 @@ class JsonEncoder:
 
     def encode_batches(self, batches: list[Batch]) -> bytes:
         return b"".join(map(msgspec.json.Encoder().encode_lines, map(self.list_readings, batches)))
+
+    def encode_request(self, batches: list[Batch]) -> tuple[bytes, dict[str, str]]:
+        """Return a body and its headers. A smaller body needs fewer round trips, most of all on a new connection."""
+        body = zstandard.compress(self.encode_batches(batches), 1)
+        return body, {"Content-Type": self.content_type, "Content-Encoding": "zstd"}
 
     def encode_watermark(self, timestamp_ns: int, sources: IntArray) -> bytes:
         if not np.array_equal(sources, self._watermark_sources):

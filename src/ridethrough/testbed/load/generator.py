@@ -44,7 +44,7 @@ class GeneratorConfig(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     ingest: IngestKind = "producer"
     is_redundant: bool = False  # for `producer`: another generator sends the same share
     producer_id: str | None = None  # for `producer`: equal after a restart
-    gateway_urls: tuple[str, ...] = ()  # for `http` and `redundant-http`
+    gateway_urls: tuple[str, ...] = ()  # for the kinds that use HTTP
     device_address: str = ""  # for `c37118`: the HOST:PORT to listen on
     kafka_topic: str = ""  # for `kafka`: HOST:PORT/TOPIC
     round_trip_ms: float = 0.0  # added to HTTP requests; half of it to the frames of devices
@@ -94,6 +94,11 @@ async def _open_senders(
 
         senders = (open_redundant_sender(config.client, config.gateway_urls, pipeline) for _ in groups)
         return [await stack.enter_async_context(sender) for sender in senders]
+    if config.ingest == "paired-http":
+        from ridethrough.testbed.load.paired_sender import open_paired_senders
+
+        opening = open_paired_senders(config.client, config.gateway_urls, pipeline, groups, config.round_trip_ms / 1000)
+        return await stack.enter_async_context(opening)
     if config.ingest == "c37118":
         from ridethrough.testbed.load.concentrators import ConcentratorSender, plan_concentrators, serve_concentrators
 

@@ -15,7 +15,7 @@ from pyroaring import BitMap
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.pipeline import Pipeline
 from ridethrough.testbed.load.balancer import Balancer, Response
-from ridethrough.testbed.load.encoding import create_encoder
+from ridethrough.testbed.load.encoding import JSON_HEADERS, create_encoder
 from ridethrough.testbed.load.schedule import Batch, WindowSchedule
 from ridethrough.testbed.load.sender import WindowOutcome, pace_ticks, read_true_time, sleep_until
 
@@ -58,14 +58,12 @@ class HttpSender:
         async with asyncio.TaskGroup() as group:
             async for batches in self._pace_requests(schedule, first_tick):
                 if reading_count := sum(len(batch.sources) for batch in batches):
-                    body = self._encoder.encode_batches(batches)
+                    body, headers = self._encoder.encode_request(batches)
                     if previous:
                         last_retry_time = schedule.start_ns / 1e9 + self._deadline_s - 2 * self._balancer.response_time
                         await asyncio.wait(previous, timeout=last_retry_time - read_true_time())
                     reading_counts.append(reading_count)
-                    requests.append(
-                        group.create_task(self._post_request(schedule, name, body, self._encoder.content_type))
-                    )
+                    requests.append(group.create_task(self._post_request(schedule, name, body, headers)))
                     await asyncio.sleep(0)  # so that it starts before the next tick is prepared
         outcome = WindowOutcome()
         for reading_count, task in zip(reading_counts, requests, strict=True):
@@ -73,26 +71,24 @@ class HttpSender:
         return outcome
 
     async def seal_window(self, schedule: WindowSchedule) -> None:
-        sources = schedule.reporting_sources
-        if self._has_one_request:
-            sources = sources[schedule.counts[schedule.sources.searchsorted(sources)] == 0]
-        if len(sources):
+        if len(sources := schedule.list_idle_sources() if self._has_one_request else schedule.reporting_sources):
             body = self._encoder.encode_watermark(schedule.end_ns, sources)
-            await self._post_request(schedule, "watermark", body, "application/json")
+            await self._post_request(schedule, "watermark", body, JSON_HEADERS)
 
     async def _pace_requests(self, schedule: WindowSchedule, first_tick: int) -> AsyncIterator[list[Batch]]:
         if self._has_one_request:
-            batches = [
-                batch for tick in range(first_tick, schedule.tick_count) for batch in schedule.make_batches(tick)
-            ]
+            batches = schedule.make_remaining_batches(first_tick)
             await sleep_until(schedule.find_send_time(schedule.tick_count - 1))
             yield batches
         else:
             async for batches in pace_ticks(schedule, first_tick):
                 yield batches
 
-    async def _post_request(self, schedule: WindowSchedule, name: str, body: bytes, kind: str) -> Response | None:
+    async def _post_request(
+        self, schedule: WindowSchedule, name: str, body: bytes, headers: dict[str, str]
+    ) -> Response | None:
+        timeout_s = schedule.end_ns / 1e9 + self._deadline_s - read_true_time()
         with suppress(TimeoutError):
-            async with asyncio.timeout(schedule.end_ns / 1e9 + self._deadline_s - read_true_time()):
-                return await self._balancer.post_request(f"{self._path}/{name}", body, kind)
+            async with asyncio.timeout(timeout_s):
+                return await self._balancer.post_request(f"{self._path}/{name}", body, headers, timeout_s)
         return None

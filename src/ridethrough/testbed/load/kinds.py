@@ -4,5 +4,5 @@ from typing import Literal
 
 SignalKind = Literal["white", "autocorrelated", "trending", "quantized", "cross-correlated"]
 # `http` posts each request to one gateway, and `redundant-http` to all of them. `haproxy` is like `http`, with
-# that load balancer between each generator and the gateways.
-IngestKind = Literal["producer", "http", "haproxy", "redundant-http", "c37118", "kafka"]
+# that load balancer between each generator and the gateways. `paired-http` posts each window to two gateways.
+IngestKind = Literal["producer", "http", "haproxy", "redundant-http", "paired-http", "c37118", "kafka"]

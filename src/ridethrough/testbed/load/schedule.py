@@ -55,6 +55,13 @@ class WindowSchedule:
         lengths = -(-self.counts * (tick + 1) // self.tick_count) - starts
         return self._create_batches(starts, lengths)
 
+    def make_remaining_batches(self, first_tick: int) -> list[Batch]:
+        return [batch for tick in range(first_tick, self.tick_count) for batch in self.make_batches(tick)]
+
+    def list_idle_sources(self) -> IntArray:
+        """Return the reporting sources that have no reading in this window."""
+        return self.reporting_sources.compress(self.counts[self.sources.searchsorted(self.reporting_sources)] == 0)
+
     def _create_batches(self, starts: IntArray, lengths: IntArray) -> list[Batch]:
         ordinals = expand_ranges(starts, lengths)
         columns = np.arange(len(lengths)).repeat(lengths)
