@@ -3,6 +3,7 @@
 import unicodedata
 from collections.abc import Sequence
 from functools import cached_property
+from itertools import pairwise
 from typing import Any
 
 import msgspec
@@ -90,11 +91,11 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
     @cached_property
     def heights(self) -> list[int]:
         """The number of operators that follow each operator on its longest path."""
-        heights, offsets, inputs = [0] * len(self.levels), self.input_offsets.tolist(), self.input_operators.tolist()
-        for operator in (-self.levels).argsort()[: np.count_nonzero(self.levels)].tolist():
-            for child in inputs[offsets[operator] : offsets[operator + 1]]:
-                heights[child] = max(heights[child], heights[operator] + 1)
-        return heights
+        heights = np.zeros(len(self.levels), np.int64)
+        for consumers, inputs in reversed(self.list_level_edges()):
+            np.maximum.at(heights, inputs, heights[consumers] + 1)
+        height_list: list[int] = heights.tolist()
+        return height_list
 
     @cached_property
     def fusible_consumers(self) -> IndexArray:
@@ -118,6 +119,14 @@ class CompiledGraph(msgspec.Struct, frozen=True, eq=False, dict=True, weakref=Tr
             ranks[operator] = unused_ends[operator] = unused_ends[parents[operator]] - 1
             unused_ends[parents[operator]] -= sizes[operator]
         return np.array(ranks)
+
+    def list_level_edges(self) -> list[tuple[IntArray, IntArray]]:
+        """Return the consumers and the inputs of the edges into each level, from the lowest on."""
+        consumers = np.arange(len(self.levels)).repeat(np.diff(self.input_offsets))
+        order = self.levels[consumers].argsort(kind="stable")
+        consumers, inputs = consumers[order], self.input_operators[order].astype(np.int64)
+        bounds = pairwise([*find_run_starts(self.levels[consumers]).tolist(), len(order)])
+        return [(consumers[start:stop], inputs[start:stop]) for start, stop in bounds]
 
     def uses_source_means(self, operator: int) -> bool:
         """Whether `operator` scores or forwards the source means of its inputs."""

@@ -44,12 +44,11 @@ def list_edges(offsets: IndexArray, neighbors: IndexArray, operators: IntArray) 
 
 def count_upstream_sources(graph: CompiledGraph, is_included: BoolArray) -> IntArray:
     """A source counts once for each path through included operators. The sums saturate at the number of sources."""
-    sums, offsets = (graph.leaf_sizes * is_included).tolist(), graph.input_offsets.tolist()
-    inputs, inner = graph.input_operators.tolist(), ((graph.levels > 0) & is_included).nonzero()[0]
-    for operator in inner[graph.levels[inner].argsort(kind="stable")].tolist():
-        total = sums[operator] + sum(map(sums.__getitem__, inputs[offsets[operator] : offsets[operator + 1]]))
-        sums[operator] = min(total, graph.source_count)
-    return np.array(sums, np.int64)
+    sums = graph.leaf_sizes.astype(np.int64) * is_included
+    for consumers, inputs in graph.list_level_edges():
+        np.add.at(sums, consumers, sums[inputs] * is_included[consumers])
+        sums[consumers] = np.minimum(sums[consumers], graph.source_count)
+    return sums
 
 
 def get_topology(graph: CompiledGraph) -> Topology:

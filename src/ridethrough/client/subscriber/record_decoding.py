@@ -117,7 +117,7 @@ class RecordDecoder:
     def _find_sources(self, operators: int | IntArray) -> BitMap:
         graph = self._instances.graph
         sources = _convert_indices(
-            graph.mark_sources(graph.find_upstream(operators, self._slots != UNASSIGNED)).nonzero()[0]
+            graph.list_source_edges(graph.find_upstream(operators, self._slots != UNASSIGNED))[0]
         )
         sources.run_optimize()
         return sources
