@@ -11,7 +11,7 @@ its reason.
 
 **Undone:** The first version also failed with several placers, which refuse changes even while most clusters are merely stopped.
 That broke the documented restore after such an outage, as H24's script showed: `wait --max-down-workers N` never returned. So with
-several placers, `wait` still succeeds while they repair but refuse changes.
+several placers, `wait` still succeeds while they repair but refuse changes. It then prints the refusal, with its remedy, as a warning.
 
 **Rejected:** Failing `/readyz` too. Such a placer still repairs, and an orchestrator that withdrew its address would keep the relays
 and `placers proceed` from reaching it.

@@ -64,4 +64,4 @@ async def test_refused_changes_fail_the_wait_only_with_a_single_placer(placer_co
         is_stale=False, placers=placers, clusters={}, gateways={}, unreplicated_operators=[], change_refusal="no relays"
     )
     with pytest.raises(RidethroughError, match="no relays") if placer_count == 1 else contextlib.nullcontext():
-        await wait_until_ready(admin, 0)
+        assert await wait_until_ready(admin, 0) == "no relays"

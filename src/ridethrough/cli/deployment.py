@@ -100,7 +100,9 @@ def wait_for_cluster(
     from ridethrough.deployment.readiness import wait_for_windows, wait_until_ready
 
     report = partial(print, "waiting:", file=sys.stderr)
-    call_admin(config, lambda admin: wait_until_ready(admin, timeout, max_down_placers, max_down_workers, report))
+    limits = max_down_placers, max_down_workers
+    if refusal := call_admin(config, lambda admin: wait_until_ready(admin, timeout, *limits, report)):
+        print(f"warning: the placers repair failures, but refuse changes: {refusal}", file=sys.stderr)
     if windows:
         call_admin(config, lambda admin: wait_for_windows(admin, windows))
     print("The cluster is ready.")

@@ -19,10 +19,21 @@ async def wait_until_ready(
     max_down_placers: int = 0,
     max_down_workers: int = 0,
     report_progress: Callable[[str], None] = lambda _: None,
-) -> None:
-    """Return once at most `max_down_placers` are not ready and at most `max_down_workers` are absent or silent."""
+) -> str | None:
+    """Wait until at most `max_down_placers` are not ready and at most `max_down_workers` are absent or silent.
+
+    Return why the placers then refuse admin changes, if they do. They still commit repairs.
+    """
     deadline, next_report_time = time.monotonic() + timeout, time.monotonic() + _REPORT_INTERVAL
-    while pending := await _describe_pending_work(admin, max_down_placers, max_down_workers):
+    while True:
+        try:
+            status = await _fetch_current_status(admin)
+        except RidethroughError as error:
+            pending: str | None = str(error)
+        else:
+            pending = await _describe_pending_work(admin, status, max_down_placers, max_down_workers)
+        if not pending:
+            return status.change_refusal
         if not time.monotonic() < deadline:
             raise RidethroughError(f"the cluster is not ready after {timeout:g} s: {pending}")
         if time.monotonic() >= next_report_time:
@@ -60,14 +71,17 @@ async def wait_for_gateway_drains(admin: AdminClient, timeout: float) -> list[st
     return names
 
 
-async def _describe_pending_work(admin: AdminClient, max_down_placers: int, max_down_workers: int) -> str | None:
-    try:
-        status = await admin.get_status(checks_changes=True)
-        for position, health in enumerate(await admin.get_health(configured_only=True) if status.is_stale else ()):
-            if status.is_stale and health and health.is_ready:  # the first answer came from a placer that is cut off
-                status = await admin.get_status(position, checks_changes=True)
-    except RidethroughError as error:
-        return str(error)
+async def _fetch_current_status(admin: AdminClient) -> Status:
+    status = await admin.get_status(checks_changes=True)
+    for position, health in enumerate(await admin.get_health(configured_only=True) if status.is_stale else ()):
+        if status.is_stale and health and health.is_ready:  # the first answer came from a placer that is cut off
+            status = await admin.get_status(position, checks_changes=True)
+    return status
+
+
+async def _describe_pending_work(
+    admin: AdminClient, status: Status, max_down_placers: int, max_down_workers: int
+) -> str | None:
     readiness = {health.index: health.is_ready for health in await admin.get_health() if health}
     members = [placer.index for placer in status.placers]
     # A placer that is not a member yet may be the replacement of one that is down, so the two count once.
