@@ -14,7 +14,6 @@ import os
 import time
 from collections import defaultdict
 from functools import partial
-from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -30,7 +29,7 @@ from ridethrough.model.reports.status import AdminChange
 from ridethrough.placer import reconciler
 from ridethrough.placer.api import requests
 from ridethrough.placer.api.changes import ChangeApplier, Submission
-from ridethrough.placer.config import PlacerConfig
+from ridethrough.placer.config import PlacerConfig, PlacerSettings
 from ridethrough.placer.core import PlacerCore
 from ridethrough.placer.epochs.specification import compile_pipeline
 from ridethrough.placer.planning import kernel_loading as placer_kernels
@@ -96,6 +95,8 @@ class RootSubscriber(SubscriberCore):
 
 
 class VirtualFleet:
+    settings = PlacerSettings()
+
     def __init__(self, pipeline, inventory, arguments):
         self.pipeline, self.inventory, self._arguments = pipeline, inventory, arguments
         self.scheduler = scheduler = Scheduler(arguments.seed)
@@ -110,7 +111,7 @@ class VirtualFleet:
                 share = SLOW_STOLEN_SHARE if is_slow else arguments.stolen_share
                 machine = Machine(scheduler, CORES_PER_MACHINE, share, arguments.stall_ms / 1000)
             for index in range(cluster.machines):
-                create_node = partial(self._create_worker, cluster.name, index)
+                create_node = partial(self.create_worker, cluster.name, index)
                 self.workers.append(MeasuredHost(f"{cluster.name}/{index}", Role.WORKER, create_node, machine))
                 self.hosts_by_cluster[cluster.name].append(self.workers[-1])
         for index, name in enumerate(select_disjoint_clusters(inventory, PLACER_COUNT)):
@@ -173,6 +174,13 @@ class VirtualFleet:
             else:
                 self.network.start_process(host)
 
+    def initialize_store(self, controller):
+        return controller.create_first_epoch(self.inventory)
+
+    def create_worker(self, cluster_name, index, process, network):
+        process.identity = Register(cluster_name, index, network.keychain.incarnation, process.host.address)
+        return TimedWorker(self, process, process.identity, self.placer_addresses, network)
+
     async def _deploy_pipeline(self, process, request):
         applier = ChangeApplier(process.node.controller, StoreClient(self.store, process.host), process)
         version, _ = await applier.read_version(request.target)
@@ -184,18 +192,20 @@ class VirtualFleet:
         machine = Machine(self.scheduler, 1, self._arguments.stolen_share, self._arguments.stall_ms / 1000)
         return MeasuredHost(name, role, partial(create_node, *arguments), machine)
 
-    def _create_worker(self, cluster_name, index, process, network):
-        identity = Register(cluster_name, index, network.keychain.incarnation, process.host.address)
-        return TimedWorker(self, process, identity, self.placer_addresses, network)
-
     def _create_placer(self, cluster_name, index, process, network):
         endpoints = tuple(PlacerEndpoint(address, "") for address in self.placer_addresses)
         unused = dict.fromkeys(("token", "listen", "http_listen", "data_directory", "inventory_file"), "")
         config = PlacerConfig(
-            placers=endpoints, token_digests={}, index=index, cluster=cluster_name, etcd=UNUSED_ETCD_CONFIG, **unused
+            placers=endpoints,
+            token_digests={},
+            index=index,
+            cluster=cluster_name,
+            etcd=UNUSED_ETCD_CONFIG,
+            settings=self.settings,
+            **unused,
         )
         store = StoreClient(self.store, process.host)
-        core = PlacerCore(config, network, store, process, lambda item: item.create_first_epoch(self.inventory))
+        core = PlacerCore(config, network, store, process, self.initialize_store)
         distribute_epoch = core._distribute_epoch
 
         def record_epoch(record, now):
@@ -229,9 +239,8 @@ def measure_phase(fleet, name, run_phase):
                 *(len(update.payload), epoch.cause[:80]),
             )
         )
-    windows = [
-        fleet.results.get(end, (0.0, math.nan)) for end in range(int(start_time) + 1, int(start_time + duration))
-    ]
+    first_end = max(int(start_time) + 1, min(fleet.results, default=0))
+    windows = [fleet.results.get(end, (0.0, math.nan)) for end in range(first_end, int(start_time + duration))]
     if fleet.results:
         lines.append(f"  LCS {sum(1 - coverage for coverage, _ in windows):.3f}; coverage and latency of each window:")
         lines.append("  " + " ".join(f"{coverage:.3f}/{latency:.2f}" for coverage, latency in windows))
@@ -254,8 +263,8 @@ def measure_fault(fleet, action, arguments):
         measure_phase(fleet, f"{action}'s return", partial(run_phase, False, arguments.recovery))
 
 
-def parse_arguments():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def create_parser(description):
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--scale", type=int, default=10, help="times 1,200 workers and 3,000 operators")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--standby-epoch", choices=("auto", "always", "never"), default="auto")
@@ -266,35 +275,38 @@ def parse_arguments():
     parser.add_argument("--rest", type=float, default=8, help="seconds of each of the two phases before the faults")
     parser.add_argument("--outage", type=float, default=6)
     parser.add_argument("--recovery", type=float, default=0, help="seconds that are measured after the outage")
-    return parser.parse_args()
+    return parser
 
 
 def create_fleet(arguments):
+    pipeline, inventory = make_reference(arguments.seed, arguments.scale)
+    sources = tuple(replace(source, rate=1.0) for source in pipeline.sources)
+    return VirtualFleet(replace(pipeline, sources=sources, standby_epoch=arguments.standby_epoch), inventory, arguments)
+
+
+def prepare_process():
+    logging.basicConfig(level=logging.ERROR)
     placer_kernels.load_kernels()
     worker_kernels.load_kernels()
     producer_kernels.warm_up()
-    reconciler._intersect_sets = frozenset.intersection  # five placers would evict each other's entry from its cache
-    pipeline, inventory = make_reference(arguments.seed, arguments.scale)
-    sources = tuple(replace(source, rate=1.0) for source in pipeline.sources)
-    pipeline = replace(pipeline, sources=sources, standby_epoch=arguments.standby_epoch)
-    return VirtualFleet(pipeline, inventory, arguments)
-
-
-def main():
-    arguments = parse_arguments()
-    logging.basicConfig(level=logging.ERROR)
     gc.disable()
-    fleet = create_fleet(arguments)
-    with mock.patch.object(EpochFeed, "receive_update", share_decoded_epochs()):
-        measure_phase(fleet, "start", fleet.start_fleet)
-        for name in ("settling", "rest"):
-            measure_phase(fleet, name, partial(fleet.run_for, arguments.rest))
-        for action in arguments.faults:
-            if os.fork() == 0:
-                measure_fault(fleet, action, arguments)
-                return
-            os.wait()
+    EpochFeed.receive_update = share_decoded_epochs()
+    reconciler._intersect_sets = frozenset.intersection  # five placers would evict each other's entry from its cache
+
+
+def run_benchmark(fleet, arguments):
+    measure_phase(fleet, "start", fleet.start_fleet)
+    for name in ("settling", "rest"):
+        measure_phase(fleet, name, partial(fleet.run_for, arguments.rest))
+    for action in arguments.faults:
+        if os.fork() == 0:
+            measure_fault(fleet, action, arguments)
+            return
+        if status := os.waitstatus_to_exitcode(os.wait()[1]):
+            raise RuntimeError(f"the process of the fault {action!r} exited with status {status}")
 
 
 if __name__ == "__main__":
-    main()
+    options = create_parser(__doc__).parse_args()
+    prepare_process()
+    run_benchmark(create_fleet(options), options)
