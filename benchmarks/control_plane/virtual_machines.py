@@ -61,6 +61,7 @@ class MeasuredHost(Host):
 
 class MeasuredProcess(Process):
     running = None
+    is_charged = True
 
     def __init__(self, scheduler, host):
         self._start_reading = 0.0  # of the real CPU clock; a charge lowers it
@@ -70,7 +71,7 @@ class MeasuredProcess(Process):
         self._start_reading -= seconds
 
     def charge_event(self):
-        if MeasuredProcess.running is not self:
+        if MeasuredProcess.running is not self or not self.is_charged:
             return self._scheduler.time
         self._start_reading -= MESSAGE_SECONDS
         self.busy_time = self._scheduler.time + time.thread_time() - self._start_reading
