@@ -83,7 +83,16 @@ The simulator, with 20 workers, five levels and 20 ms. The root's domain pauses,
 | From the next window on | 43.0 | 45.5 | 59.6 | 66.7 |
 | Also in that window | 43.1 | 48.0 | 61.5 | 69.8 |
 
-Four alternating runs on real processes showed nothing: other load had saturated their cores, and both versions lost 2 to 3 LCS.
+Four alternating runs on real processes showed nothing: other load had saturated their cores, and both versions lost 2 to 3 LCS. A lighter fleet, of 15 workers with 3,000 sources and no TLS,
+ran three alternating pairs on four shared cores. Each run had a crash, two pauses and a partition of the root's domain, and no violation.
+
+| LCS of the four faults together | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| The four classifiers, before | 0.09 to 0.15 | 0.35 to 0.41 | 0.18 to 0.41 |
+| With suspected inputs | 0.16 | 0.15 to 0.24 | 0.10 to 0.20 |
+| The root: before; after | 0.135; 0.138 | 0.195; 0.165 | 0.311; 0.154 |
+
+That is a mean of 0.068 and 0.040 for a classifier and a fault, but one pair of the three favors the old code. It was not measured at full size.
 
 ## Activation
 

@@ -120,6 +120,8 @@ A weight of 6 gave 70 links and up to nine steps. Neither was measured on VMs.
 A standby that the repair left cold, because its cluster was full, used to stay there until a rebalance. It may now move.
 The first version committed an adjustment every 0.65 s in a fleet with only aggregates, whose epochs have no terms.
 
+1,213 random schedules had no violation: 341 `--overlapping`, 431 `--fast` and 441 with `--standby-epoch always`.
+
 ## Updates
 
 Of 48 simulated updates, 17 lost part or all of a window. In 200 further ones, with five kinds of input, only those that changed the sources or the metrics lost anything.
