@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from unittest.mock import AsyncMock, Mock
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
@@ -110,7 +111,7 @@ class FakeSession:
     """Records the gateway of each attempt. One that is among `paused` answers once its event is set."""
 
     def __init__(self):
-        self.gateways, self.paused, self.check_counts = [], {}, Counter()
+        self.gateways, self.paused, self.crashed, self.check_counts = [], {}, set(), Counter()
 
     def post(self, url, **_):
         self.gateways.append(url.partition("/")[0])
@@ -122,6 +123,8 @@ class FakeSession:
 
     @contextlib.asynccontextmanager
     async def _open_response(self, gateway):
+        if gateway in self.crashed:
+            raise aiohttp.ClientConnectionError
         if gateway in self.paused:
             await self.paused[gateway].wait()
         yield Mock(read=AsyncMock(return_value=gateway.encode()))
@@ -171,8 +174,11 @@ async def test_a_gateway_with_an_overdue_health_check_is_skipped():
 async def test_a_recovered_gateway_first_gets_a_copy():
     session = FakeSession()
     balancer = Balancer(session, ["a", "b"], 0.001, is_proxied=False)
-    balancer._unhealthy_urls.add("a")
+    session.crashed.add("a")
     monitor = asyncio.create_task(balancer.monitor_health(session, "a"))
+    await wait_until(lambda: session.check_counts["a"])
+    session.crashed.clear()
+    session.check_counts.clear()
     await wait_until(lambda: session.check_counts["a"] > 1)
     monitor.cancel()
     session.paused["a"] = asyncio.Event()

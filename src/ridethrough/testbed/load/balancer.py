@@ -6,7 +6,7 @@ import math
 import time
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import NamedTuple
 
@@ -133,9 +133,12 @@ class Balancer:
         while True:
             await asyncio.sleep(self._min_retry_timeout_s)
             self._check_start_times.setdefault(url, time.monotonic())
-            with suppress(aiohttp.ClientError, TimeoutError):
+            try:
                 async with session.get(f"{url}/healthz") as response:
                     await response.read()
+            except (aiohttp.ClientError, TimeoutError):
+                self._unhealthy_urls.add(url)
+            else:
                 del self._check_start_times[url]
                 if url in self._unhealthy_urls and url not in self._open_attempts.values():
                     self._recovered_urls.add(url)
