@@ -15,11 +15,3 @@ def test_spare_links_open_one_by_one_after_the_activation_and_close_once_unliste
     pool.set_spare_addresses({"peer:1"}, 10)
     pool.retain_addresses(())
     assert {address: link.is_closed for address, link in network.links.items()} == {"peer:1": False, "peer:2": True}
-
-
-def test_an_idle_node_opens_a_thousand_spare_links_within_three_seconds():
-    pool = LinkPool(network := RecordingNetwork(), lambda address, link: None)
-    pool.set_spare_addresses({f"peer:{index}" for index in range(1000)}, now := 0, is_idle=True)
-    while now < 3:
-        now = pool.advance(now)
-    assert len(network.links) == 1000

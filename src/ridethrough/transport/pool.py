@@ -11,7 +11,6 @@ MIN_BACKOFF = 0.02
 MAX_BACKOFF = 1.0
 STEEP_BACKOFF_FACTOR = 20  # so that the second attempt to reach a crashed process follows the repair
 SPARE_LINK_INTERVAL = 0.02  # between the handshakes of links that nothing needs yet
-IDLE_SPARE_LINK_INTERVAL = 0.002  # a gateway that has returned has 5 s for a thousand, until its shards move back
 # When a domain crashes, thousands of spare links close. Reconnecting them at once would take the failover's CPU time.
 SPARE_BACKOFF = 2.0
 
@@ -37,7 +36,7 @@ class LinkPool:
         self._reconnect_times: dict[str, float] = {}
         self._spare_addresses: Collection[str] = ()
         self._unopened_spares: list[str] = []
-        self._next_spare_time, self._spare_interval = math.inf, SPARE_LINK_INTERVAL
+        self._next_spare_time = math.inf
 
     def get_address(self, link: Link) -> str | None:
         return self._addresses.get(link)
@@ -69,9 +68,8 @@ class LinkPool:
         """Forget those of `addresses`, by default all, that wait to reconnect, so `add_address` connects at once."""
         self._remove_addresses([key for key in self._reconnect_times if addresses is None or key in addresses])
 
-    def set_spare_addresses(self, addresses: Collection[str], start_time: float, is_idle: bool = False) -> None:
-        """Connect to `addresses` one by one, from `start_time` on. `is_idle` says that this delays no other work."""
-        self._spare_interval = IDLE_SPARE_LINK_INTERVAL if is_idle else SPARE_LINK_INTERVAL
+    def set_spare_addresses(self, addresses: Collection[str], start_time: float) -> None:
+        """Connect to `addresses` one by one, from `start_time` on."""
         self._spare_addresses, self._unopened_spares = addresses, sorted(set(addresses) - self._peers.keys())
         self._next_spare_time = start_time if self._unopened_spares else math.inf
 
@@ -109,7 +107,7 @@ class LinkPool:
             if (address := self._unopened_spares.pop()) not in self._peers:
                 self._peers[address] = _Peer(is_spare=True)
                 self._open_link(address, now)
-            self._next_spare_time = now + self._spare_interval if self._unopened_spares else math.inf
+            self._next_spare_time = now + SPARE_LINK_INTERVAL if self._unopened_spares else math.inf
         if not self._reconnect_times:
             return self._next_spare_time
         for address in [address for address, time in self._reconnect_times.items() if now >= time]:

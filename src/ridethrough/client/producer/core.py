@@ -87,8 +87,6 @@ class ProducerCore:
         self._pipeline_indices = self._own_indices = NO_INDICES  # each is indexed by the other's values
         self._linked = b"", np.zeros(0, np.bool_)  # the placement and the mask of the sources that the links serve
         self._link_addresses: tuple[set[str], set[str]] = set(), set()
-        self._spare_sources = NO_INDICES
-        self._spare_addresses: set[str] | None = None  # of their workers
         self._is_reported = np.zeros(0, np.bool_)  # by source: whether it is reported even before it is observed
         self._release_requests: list[tuple[IndexArray, IntArray | int]] = []
         self._max_wall_time = self._sealer_start_time = -math.inf
@@ -171,15 +169,6 @@ class ProducerCore:
         This serves output commit: a backup must know that a window is closed before a leaf has it.
         """
         self._release_requests.append((np.array(sources), np.array(limits_ns)))
-
-    def set_spare_sources(self, sources: IntArray, now: Instant) -> None:
-        """Connect in the background to the workers of `sources`, which an epoch may grant.
-
-        Call `advance` afterwards.
-        """
-        if self.view is not None and not np.array_equal(sources, self._spare_sources):
-            self._spare_sources, self._spare_addresses = sources, None
-            self._update_links(self.view, now)
 
     def flush_windows(self, now: Instant) -> DeliveryCheck:
         """Send the sealed windows at once, and return a check of their delivery. Call `advance` afterwards."""
@@ -399,10 +388,7 @@ class ProducerCore:
                 find_link_addresses(view, added),
             )
             self._link_addresses = addresses | added_addresses, spares | added_spares
-        addresses, spares = self._link_addresses
-        if self._spare_addresses is None or digest != self._linked[0]:
-            self._spare_addresses = find_link_addresses(view, self._pipeline_indices[self._spare_sources])[0]
-        self._endpoint.set_destinations(addresses, spares | self._spare_addresses, now.monotonic)
+        self._endpoint.set_destinations(*self._link_addresses, now.monotonic)
 
     def _replace_sealer(self, view: PipelineView, now: Instant) -> None:
         self.sealer = StreamReducer(view.graph, *self._time_limits, self.counters)

@@ -302,5 +302,5 @@ class Endpoint:
                 retained.update(item.forwarder for item in peer.list_routes(forwarder_map) if item.used_at > -math.inf)
         count = 0 if forwarder_map is None else forwarder_map.prepared_count
         prepared.update(route.forwarder for peer in protected for route in peer.list_routes(forwarder_map)[:count])
-        self._links.pool.set_spare_addresses(prepared, now, self._rerouter.is_client and not self._addresses)
+        self._links.pool.set_spare_addresses(prepared, now)
         self._links.pool.retain_addresses(retained)

@@ -92,7 +92,6 @@ class Gateway:
         self.keychain = PlainKeychain(Role.PRODUCER, self.owner)
         self.is_running, self.is_crashed, self.is_cut_off = True, False, False
         self.lease_time, self.unreachable, self.worker_replies = -np.inf, set(), []
-        self.worker_addresses = set()  # to which it has connected
         self.core = ProducerCore(["placer:0"], "grid", self, 100, MAX_LEAD_MS, owner=self.owner)
         self.forwarder, self.pipeline = Forwarder(self), None
         self._cluster = cluster
@@ -100,7 +99,6 @@ class Gateway:
     def connect(self, address):
         peers = [item for item in self._cluster.gateways if item.member.address == address]
         if not peers:
-            self.worker_addresses.add(address)
             return WorkerLink(self._cluster, self)
         link, reverse = PeerLink(self, peers[-1]), PeerLink(peers[-1], self)
         link.reverse, reverse.reverse = reverse, link

@@ -53,16 +53,6 @@ def test_balanced_requests_count_once_with_one_frame_for_each_peer(cluster):
     assert sum(getattr(frame, "generation", 1) == 0 for link in cluster.links for frame in link.queue) == 2
 
 
-def test_a_backup_that_leads_no_shard_connects_to_the_workers_before_its_promotion():
-    cluster = Cluster(1)
-    post_readings(cluster, 3000)
-    primary, backup = cluster.gateways[0], cluster.start_gateway(1)
-    cluster.commit(reported=[backup.member])
-    post_readings(cluster, 5000, [primary])
-    assert all(cluster.list_owners(source) == [primary, backup] for source in SOURCES)
-    assert backup.worker_addresses == primary.worker_addresses > {"placer:0"}
-
-
 def test_outcomes_return_to_the_positions_of_their_readings(cluster, monkeypatch):
     monkeypatch.setattr(dispatcher, "MAX_FRAME_READINGS", 7)
     operation = make_operation([11, 0, 6, -1], [-5000, 0, 0, 9000])

@@ -24,7 +24,7 @@ from ridethrough.gateway.connectors.http.reordering import ReorderBuffer
 from ridethrough.gateway.connectors.http.shard_map import ShardMap, list_shards
 from ridethrough.gateway.connectors.http.shard_producer import ShardProducer
 from ridethrough.gateway.membership import LEASE, Membership
-from ridethrough.model.arrays import NO_INDICES, BoolArray, IndexArray
+from ridethrough.model.arrays import BoolArray, IndexArray
 from ridethrough.model.epoch import EpochRecord
 from ridethrough.model.epoch.membership import LEASE_MS
 from ridethrough.transport.messages import Envelope, Forward, ForwardReply, GatewayProbe, Message
@@ -62,7 +62,6 @@ class PipelineForwarder:
         self._incoming = ReorderBuffer()
         self._logged_parts: list[tuple[int, int]] = []  # the sequence and the length of each that needs no frame
         self._has_new_primaries = False  # which wait for the end of this gateway's backlog
-        self._linked_map: ShardMap | None = None  # whose backup sources have spare links
         self._format_version = producer.core.format_version
         self._compared: tuple[EpochRecord | None, ShardMap | None, bool] = (None, None, False)
         self._adopt_map(None, now)
@@ -129,9 +128,6 @@ class PipelineForwarder:
             for operation, reply in self._incoming.take_operations(now.monotonic, partial(self._is_claimed, now)):
                 self.primary.apply_operation(operation, reply, now)
             self.primary.release_rows(self._peers.find_confirmed_time())
-        if (linked_map := self.map if self._peers.has_http_readings else None) is not self._linked_map:
-            self._linked_map = linked_map  # handshakes after a promotion would cost a short deadline several windows
-            self._producer.set_spare_sources(linked_map.is_backup.nonzero()[0] if linked_map else NO_INDICES, now)
         self.primary.send_frames(self._find_link, now.monotonic)
         self.primary.collect_commits(now.monotonic)
         next_time, schedule = self.dispatcher.expire_requests(now.monotonic), self._producer.core.schedule

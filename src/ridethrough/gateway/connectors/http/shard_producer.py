@@ -74,10 +74,6 @@ class ShardProducer:
         self.core.set_release_limits(sources, limits_ns)
         self._wake()
 
-    def set_spare_sources(self, sources: IntArray, now: Instant) -> None:
-        self.core.set_spare_sources(sources, now)
-        self._wake()
-
     def abandon_sources(self, sources: IntArray, now: Instant) -> None:
         """Another gateway continues the open windows of `sources`, so the readings here are only a part."""
         if len(sources):
