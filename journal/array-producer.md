@@ -39,6 +39,17 @@ and 0.4 to 0.8 ms. A paced producer finds its caches cold: it touches about 440 
 arrays takes three times as long as in a loop. A timed watermark of 1.7 ms had 0.1 ms in sealing, 0.3 in collecting, 0.4 in routing, and
 the rest in the endpoint and 20 socket writes. What remains is a smaller state per series, and fewer Python calls per frame.
 
+Where a call of 10,000 readings spends its time, without a network. Each is the median of 30 windows, in two runs on one core of a machine with a load average of 97:
+
+| ns per reading | Checks of the indices and owners | Kernel | Python around it |
+|---|---|---|---|
+| 1 s windows, in a loop | 2.5; 1.6 | 10.6; 8.5 | 2.4; 1.5 |
+| After a pause of 0.1 s | 2.8; 3.5 | 11.4; 13.1 | 2.6; 3.2 |
+| 100 ms windows, in a loop | 1.6; 4.6 | 11.3; 16.3 | 1.9; 5.2 |
+| After a pause of 0.1 s | 7.3; 7.6 | 17.4; 19.4 | 7.6; 7.8 |
+
+With paced 100 ms windows the kernel alone exceeds the target, so merging the checks into it would not reach 15 ns. No smaller layout was tried.
+
 ## Timestamps
 
 Ported to the sealer's rules, the runs and hash sets needed a second, bucketed pass to find jumps, a sort for raw readings, and a rebuild

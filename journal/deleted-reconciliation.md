@@ -216,7 +216,7 @@ united the copies in the last two.
 | a_redundant_producer_that_crashes_again_after_its_restart_loses_no_window | R `restart_crash_*` |
 | a_crash_in_the_second_split_window_does_not_cover_the_other_part | S `later_alternating` with `first_crashes`, `second_crashes` |
 | a_sender_that_returns_from_a_crashed_producer_in_the_next_window_does_not_cover_it | S `return`, `detour` with `second_crashes` |
-| a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window | **Still an expected failure** (W71), under the same name in `test_replicas.py`. R `gap_then_crash` passes only because the replica declares its gap |
+| a_reading_that_only_a_crashed_redundant_producer_had_uncovers_its_window | **Outside the promise** (W71): `test_a_window_has_every_reading_that_all_replicas_have_accepted`. R `gap_then_crash` passes only because the replica declares its gap |
 
 ### tests/worker/test_unreported_parts.py
 

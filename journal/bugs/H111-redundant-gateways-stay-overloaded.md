@@ -69,3 +69,6 @@ before a deadline replays two windows, for 0.5 s or more, although the former pr
 replaying between requests, would shorten the pause; neither was built. Recovery from an overload still takes more than two windows.
 
 At 5bada28 the case lost no coverage in three of three runs, each on eight cores of an otherwise idle VM. No change was aimed at it, so the cause above may remain.
+
+On five cores of a VM with a load average of 62 to 165, the case lost 5.5 and 39 coverage-seconds, without a wrong result. In the second run the calibration had put the
+gateways at 73 to 98% of a core before the fault. With `?redundant=true` it lost none in one run, but at only about 50%, so that run does not show that the cause is gone.

@@ -65,3 +65,6 @@ those workers return, or their clusters are drained. The logs name the workers. 
 - An administrator drains the clusters of relays that still run beyond the partition.
 
 **Tests:** `tests/simulation/test_leases.py`, `tests/client/test_relay_selection.py`
+
+Without the placers' check, 13 of that file's 15 cases fail; the other two show that one domain's failure blocks nothing. With it, `simulate --ownership` found no violation in
+591 schedules from seed 740000, nor with `--long` in 271 from seed 750000. Those schedules start no gateway at a new address, so they mainly show that nothing else broke.
