@@ -123,6 +123,21 @@ async def test_an_exclusive_device_is_not_taken_back_on_an_unconfirmed_epoch():
         assert "cut off" in (await wait_until(adapter.list_problems))["device"]
 
 
+async def test_a_udp_socket_has_a_receive_buffer_for_a_stall(monkeypatch):
+    def record_buffer_size(receiver, device, connected):
+        sizes.append(connected.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF))
+        add_connection(receiver, device, connected)
+
+    sizes, add_connection = [], FrameReceiver.add_connection
+    monkeypatch.setattr(FrameReceiver, "add_connection", record_buffer_size)
+    async with make_device("a", device_type=UdpDevice) as device, run_adapter(make_input("a")) as adapter:
+        adapter.set_devices(define_devices(transport="udp", device=device))
+        await wait_until(lambda: sizes)
+    with socket.socket(type=socket.SOCK_DGRAM) as reference:  # the kernel doubles and caps the requested size
+        reference.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * 2**20)
+        assert sizes[0] == reference.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+
+
 async def test_a_udp_device_is_started_read_and_stopped():
     pipeline = make_input("ab")
     async with make_device("a", "b", device_type=UdpDevice) as device, run_adapter(pipeline) as adapter:

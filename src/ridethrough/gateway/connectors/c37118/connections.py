@@ -28,6 +28,9 @@ from ridethrough.process.resolver import SocketAddress, resolve_host
 CUT_OFF = "the gateway is cut off from the cluster"
 DISPLACED = "the device serves another client; set replicas to 1 if it accepts one connection"
 _BATCH_SIZE = 256
+# The kernel drops the datagrams that exceed it during a stall. Its default holds 0.25 s of a concentrator with 500
+# stations. It is a limit, not an allocation, and `net.core.rmem_max` caps it.
+_DATAGRAM_BUFFER_BYTES = 4 * 2**20
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 2.0
 # A device that closes this many consecutive connections within this time each is serving another client instead.
@@ -169,6 +172,8 @@ class ConnectionManager:
         kind = socket.SOCK_DGRAM if stream.transport == "udp" else socket.SOCK_STREAM
         try:
             attempts.socket = socket.socket(family, kind | socket.SOCK_NONBLOCK, 0)
+            if kind == socket.SOCK_DGRAM:
+                attempts.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _DATAGRAM_BUFFER_BYTES)
             descriptor = attempts.socket.fileno()
             if (code := attempts.socket.connect_ex(address)) in (0, errno.EINPROGRESS):
                 self._selector.register(descriptor, select.EPOLLOUT | select.EPOLLONESHOT)
