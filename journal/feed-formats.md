@@ -41,3 +41,30 @@ No real registry was run. The stand-in was compared with the registry's source a
 omits, needs `format=serialized`, and returns descriptors with relative, partly untyped field types. The gateway read all of those. It lacked three of
 the registry's built-in imports, `google/type/decimal`, `interval` and `phone_number`, so every message of such a schema was dropped. A message with one
 reading converts in 5.6 µs from Avro and 12.7 µs from Protobuf.
+
+## Each input through a whole gateway
+
+`python -m benchmarks.ingestion.ingest CASE --rate RATE --senders 1 --clusters 2 --duration 6`, on three cores of a machine with a load average of 80 to 170.
+The figures are the gateway's CPU time for each reading, including its idle time of about 0.05 cores. Each is one run, with LCS 0.
+
+| Input | Readings in a message | Readings/s | µs |
+|---|---|---|---|
+| Kafka, plain JSON | Up to 10,000 | 500,000 | 0.52, 0.45 |
+| Kafka, mapped: nested, ISO 8601; alternating with the row above | Up to 8,000 | 500,000 | 0.49, 0.52 |
+| Kafka, plain JSON | 1 | 2,500; 10,000 | 27, 32; 11 |
+| Kafka, mapped; alternating | 1 | 2,500 | 36, 31 |
+| Kafka, Arrow | Up to 25,000 | 500,000 | 0.32 |
+| Kafka, Avro | Up to 1,000; 1 | 50,000; 10,000 | 4.5; 23 |
+| Kafka, Protobuf | 1 | 10,000 | 24 |
+| C37.118.2, TCP | 500; 1 | 500,000; 10,000 | 0.14; 5.7 |
+| C37.118.2, UDP | 500; 1 | 500,000; 10,000 | 0.14; 5.5 |
+
+A Protobuf message is one record, so it has no large form here. Mapped messages with one reading lost half or all windows at 10,000/s, while the gateway
+took 0.11 cores. The one sender probably could not encode them in time; that was not isolated.
+
+**Found by this benchmark.** With UDP concentrators, one covered window had 49 of 50 frames for some stations in 3 of 4 runs. The kernel counted
+`RcvbufErrors`: its default buffer of 208 KiB holds about 0.25 s of frames of 11 KB. The gateway now asks for 4 MiB, and four further runs dropped nothing.
+`net.core.rmem_max` caps that, and a longer stall still loses frames, which count as missing.
+
+**Files as people save them.** 63 variants of the table of substations, 54 of the outages, 62 of the devices and 138 of JSON messages caused no crash and no
+silent misreading.
