@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from ridethrough.model.epoch.connectors import ShardReport
+from ridethrough.placer.gateways.connector_owners import RETURN_TIMEOUT_MS
 from tests.pipelines import make_pipeline
 from tests.placer.gateways.fleet import SOURCE_COUNT, make_member
 from tests.placer.gateways.test_connectors import ConnectorFleet, make_devices
@@ -35,6 +36,21 @@ def test_each_survivor_gains_one_shard_in_each_step_until_all_have_two_replicas(
         fleet.move_shards()
         assert set(count_gained_shards(previous, previous := fleet.connector_shards).values()) <= {1}
     assert all(len({owner % 3 for owner in shard.owners}) == 2 for shard in fleet.connector_shards)
+
+
+def test_no_shard_moves_until_the_return_timeout_of_a_failed_gateway(fleet):
+    fleet.commit(failed=[100])
+    fleet.now_ms += RETURN_TIMEOUT_MS - 3000  # `move_shards` adds 2000
+    assert [fleet.move_shards() for _ in range(2)] == [False, True]
+
+
+def test_gateways_that_return_in_time_get_the_vacated_shards_at_once(fleet):
+    original = fleet.connector_shards
+    fleet.commit(failed=[100, 103])
+    assert not fleet.move_shards()
+    fleet.commit(reported=(make_member(0), make_member(3)))
+    assert {len(shard.owners) for shard in fleet.connector_shards} == {2}
+    assert count_gained_shards(original, fleet.connector_shards).keys() <= {100, 103}
 
 
 def test_a_busy_gateway_gains_no_shard(fleet):

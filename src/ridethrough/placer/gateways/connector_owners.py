@@ -2,7 +2,8 @@
 
 - A lost owner is replaced at once. A further replica is added only where it fits the capacity.
 - With a short deadline, takeovers are *paced*, because connecting to a shard's devices and workers delays the others.
-  A gateway that has shards then gains one more in each planned step, and none while it is busy.
+  A gateway that has shards then gains one more in each planned step, and none while it is busy or while a failed
+  gateway may still return. That one then gets its own shards back, and no other has connected to them in vain.
 - A planned step replaces one owner, once another has read the shard as completely. So it loses no window, and a device
   never has more connections than `replicas`. A topic with one replica gains its new owner first.
 - A device with one replica loses its open window in any move, so it leaves only a draining or overloaded gateway.
@@ -28,6 +29,7 @@ from ridethrough.placer.gateways.connector_division import get_constraints
 from ridethrough.placer.gateways.preferences import GatewayPool
 
 REPORT_DELAY_MS = 1000  # after a shard's change, within which a report may describe an owner's earlier term
+RETURN_TIMEOUT_MS = 15_000  # after a failure; a restart takes less. Its shards have one owner for this long.
 MIN_IMBALANCE = 1.2  # of two gateways' utilizations, below which no shard moves between them
 MAX_MERGED_SHARE = 0.5  # of a gateway's capacity; overlapping concentrators could otherwise form one shard
 MAX_CPU_UTILIZATION = 0.7  # above it, a gateway is busy: a further shard's work would delay its windows
@@ -96,6 +98,8 @@ class OwnerPlanner:
         """Return the indices of the shards whose new owner must wait. Planning all steps first keeps the runs whole."""
         loaded, deferred = {owner for shard in previous for owner in shard.owners}, set[int]()
         is_due = may_move and all(self._now_ms >= shard.changed_ms + REPORT_DELAY_MS for shard in previous)
+        failed = (item for item in self._pool.members if not item.incarnation and not item.is_leaving)
+        is_due &= all(self._now_ms >= item.down_ms + RETURN_TIMEOUT_MS for item in failed)
         blocked = self._busy_owners.copy() if is_due else loaded.copy()
         for index in sorted(range(len(previous)), key=lambda index: len(previous[index].owners)):
             before, after = set(previous[index].owners), set(planned[index].owners)
