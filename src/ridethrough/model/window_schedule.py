@@ -14,6 +14,7 @@ from ridethrough.model.compiled_graph import MAX_LEAD_MS, CompiledGraph
 MAX_DELIVERY_MARGIN = 0.1  # before the deadline, at which the best incomplete result is delivered
 DELIVERY_MARGIN_SHARE = 0.1  # of the deadline, if that is shorter
 TIMER_RESOLUTION = 0.001  # of the event loop
+FRAME_SECONDS = 0.0003  # of CPU time, in the sender and the receiver
 TIME_TOLERANCE = 2e-6  # above the rounding errors of a Unix time
 MAX_SHORT_WAIT = 0.1  # a longer one would add latency without saving measurable work
 RECENT_SECONDS = 1.0  # a window that ended within this time is recomputed at once

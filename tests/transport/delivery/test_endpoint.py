@@ -337,6 +337,18 @@ def test_the_schedule_follows_the_round_trip_but_not_a_short_overload():
         assert mesh.sender.endpoint.get_schedule(FAST_GRAPH).round_trip == pytest.approx(2 * LATENCY)
 
 
+@pytest.mark.parametrize(("sender", "expected"), [(0, 0.06), (CLIENT, 0.04)])
+def test_a_client_s_round_trip_excludes_the_time_of_its_own_burst_of_frames(monkeypatch, sender, expected):
+    monkeypatch.setattr("ridethrough.transport.delivery.endpoint.FRAME_SECONDS", 0.01)
+    mesh = Mesh(sender)
+    mesh.delays = {(sender, 2): 5 * LATENCY}
+    for window in range(SAMPLE_COUNT):
+        mesh.sender.endpoint.send("localhost:2", make_partials(sender + 1, window), mesh.time, mesh.time + 1)
+        mesh.send_window(window, 0.5)
+    mesh.sender.endpoint.collect_report(mesh.time)
+    assert mesh.sender.endpoint.round_trip == pytest.approx(expected)
+
+
 def test_a_worker_without_a_link_of_its_own_uses_the_round_trip_of_its_senders():
     for sender, expected in ((0, 2 * LATENCY), (CLIENT, 0)):
         mesh = Mesh(sender)

@@ -12,11 +12,10 @@ import numpy as np
 from ridethrough.client.producer.reducer import StreamReducer
 from ridethrough.client.producer.sealed_rows import SealedRows
 from ridethrough.model.arrays import NO_INDICES, BoolArray
-from ridethrough.model.window_schedule import WindowSchedule
+from ridethrough.model.window_schedule import FRAME_SECONDS, WindowSchedule
 from ridethrough.operators import table_format as wire
 from ridethrough.transport.node import Instant
 
-FRAME_SECONDS = 0.0003  # of the sender and the receiver
 MAX_LATE_SHARE = 0.25  # of an owner's sources; above it, the owner or its input is late, not those sources
 MAX_REPORT_SHARE = 0.25  # of a window, which a further frame to every worker may take for sources with a gap
 

@@ -12,7 +12,7 @@ from weakref import WeakKeyDictionary
 
 from ridethrough.model.compiled_graph import CompiledGraph
 from ridethrough.model.epoch import Epoch
-from ridethrough.model.window_schedule import TIMER_RESOLUTION, WindowSchedule
+from ridethrough.model.window_schedule import FRAME_SECONDS, TIMER_RESOLUTION, WindowSchedule
 from ridethrough.transport import messages
 from ridethrough.transport.delivery.envelope import create_envelope, open_envelope
 from ridethrough.transport.delivery.forwarders import ForwarderMap
@@ -234,10 +234,15 @@ class Endpoint:
         """
         # The inbound value outlasts its expiry by the interval in which another request replaces it.
         round_trip = self._inbound_round_trip if now < self._inbound_expiry + INBOUND_SAMPLE_LIFETIME else 0.0
+        minima = []
         for destination, peer in self._peers.items():
             if type(destination) is str and len((measured := peer.round_trip).samples) > 1:
                 limit = math.inf if measured.is_stable else self.round_trip or math.inf
-                round_trip = max(round_trip, min(measured.minimum, limit))
+                minima.append(min(measured.minimum, limit))
+        if minima:
+            # A client sends to all of its peers at once, so every sample of the last ones includes that burst.
+            burst_seconds = len(minima) * FRAME_SECONDS if self._rerouter.is_client else 0.0
+            round_trip = max(round_trip, min(minima), max(minima) - burst_seconds)
         if round_trip and abs(round_trip - self.round_trip) > ROUND_TRIP_STEP * self.round_trip + TIMER_RESOLUTION:
             self.round_trip = round_trip
             self._schedules.clear()
