@@ -16,7 +16,7 @@ timeout is longer than the slack.
 | Busy receiver | A frame that its host has acknowledged is not copied. Probes follow every 0.3 s, in case a proxy holds it. | A copy would reach the same process, and cost it a verification and a signature. |
 | Budget | One token bucket for copies, probes and reports. Useful copies are refunded, and a proven route is free. | It replaces the adaptive margin and the byte budget. The old budget also limited a real cut: it delivered under 70 of a burst of 100 large frames. |
 | Backlog | Nothing is written to a link that is later than its frames' deadline. | Frames expire in the sender, so lateness removes work. |
-| Loss | After a useful copy, every frame has a request for 60 s. | Only a lossy network pays for it. A busy receiver cannot trigger it, because its direct answer comes first. |
+| Loss | After a useful copy, the next 1,200 frames each have a request. | Only a lossy network pays for long. It was 60 s, which [a gateway paid](device-failover.md) for one copy. |
 | Round trip of the schedule | The longest of the links' slowly rising minima | A mean would shorten the flush times under load, and so add frames. |
 
 Reports are charged to the budget but never refused: the placers need them most when it is empty.

@@ -80,6 +80,8 @@ One run each on 70 VMs, with 1,200 workers and 10 gateways. The second has all o
 
 ### Open
 
+[Devices through a power domain's loss](device-failover.md) continues the items on C37.118.
+
 - [The cause of the slow HTTP answers](http-latency.md) was found later. They took from 90 ms to over the deadline, also on open connections. So closed connections were at most a part of the cause. Gateways take 0.4 to 0.8 cores, and the first rows leave
   45 to 150 ms after a window's end. A request waits for its slowest primary and backup, and a shard's rows wait while its backup is down.
 - Pacing causes an epoch each second. In the planner alone, with 9 gateways, that ends 5 to 16 steps after two have returned. On the VMs it hardly ended: one gateway was evicted four times before
