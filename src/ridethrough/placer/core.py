@@ -78,6 +78,7 @@ class PlacerCore:
         self.time_server = TimeServer(runtime.clock, self.detector.get_incarnation, self.detector.links.recall_workers)
         self.feed = EpochFeed(defers_updates=True)
         self.is_store_leader = False  # set by the driver, as is `evidence.report`
+        self.flush_links: Callable[[], None] = lambda: None  # likewise; it otherwise writes after the current event
         self._keychain = network.keychain
         self.has_caught_up = False  # with the workers' epoch, since the start; the store may have been rolled back
         self._runtime = runtime
@@ -435,6 +436,7 @@ class PlacerCore:
         self.controller.highest_seen_epoch = max(self.controller.highest_seen_epoch, record.epoch.number)
         self.controller.latest_record = record
         self._updates.enqueue_epoch(record.epoch, self.election, now.monotonic)
+        self.flush_links()  # the rest takes 30 ms with 12,000 workers
         self.detector.lateness.record_graphs(record, now.monotonic)
         self.reconciler.record_epoch(record.epoch, now)
         self.gateway_detector.record_epoch(record.epoch, now.monotonic)

@@ -90,6 +90,7 @@ def serve_placer(
             runtime = AsyncioRuntime(thread_count=5, clock=network.clock)
             stack.push_async_callback(cancel_tasks, runtime.tasks)
             core = PlacerCore(config, network, store, runtime, storage.initialize_store)
+            core.flush_links = network.flush_links
             await storage.attach_core(core)
             if network.certificate_expiry and config.etcd and (tls := config.etcd.tls) and tls.certificate_file:
                 etcd_expiry = read_certificate_expiry(tls.ca_file, tls.certificate_file)
