@@ -89,14 +89,16 @@ class FailureDetector:
         """Whether no further member is likely to fail together with `agreed`.
 
         A large fleet always has a stalled machine, so a few undecided members of unrelated domains are not awaited.
-        With `is_domain`, `agreed` has a whole domain that no other contains, so every other member is unrelated.
+        With `is_domain`, `agreed` has a whole domain that no other contains, so every other member is unrelated. Only
+        those of one other group count then, because the reaction to a failure makes machines stall in every domain.
         """
         undecided = self.ballot.failed - agreed
         for cluster in set(map(self._list_neighbors, self.suspects - agreed)):
             if any(map(self.get_link, agreed & cluster)):  # a suspect's neighbor has timed out
                 undecided |= cluster - agreed
         undecided.update(*(self._list_neighbors(key) - agreed for key in self._silent_clusters.values()))
-        if len(undecided) > MAX_UNEXPLAINED_SHARE * len(agreed):
+        count = self._get_groups().count_largest_group(undecided) if is_domain else len(undecided)
+        if count > MAX_UNEXPLAINED_SHARE * len(agreed):
             return False
         return is_domain or not (undecided and self._get_groups().share_domain(undecided, agreed))
 

@@ -16,12 +16,16 @@ from ridethrough.model.decay import DecayingValue
 from ridethrough.model.epoch import UNASSIGNED, CauseKind, Epoch, Evacuation, Symptom
 from ridethrough.placer.detection.data_paths import LateLinks, PathVerifier
 from ridethrough.placer.detection.detector import FailureDetector
-from ridethrough.placer.detection.groups import MAX_UNEXPLAINED_SHARE, explain_lateness, split_clusters
+from ridethrough.placer.detection.groups import (
+    MAX_UNEXPLAINED_SHARE,
+    explain_lateness,
+    is_partly_evicted,
+    split_clusters,
+)
 from ridethrough.placer.detection.lateness import find_moved_operators
 from ridethrough.placer.detection.membership import MembershipChange
 from ridethrough.placer.detection.timeouts import HISTORY_HALF_LIFE
 from ridethrough.placer.epochs.state import State
-from ridethrough.placer.planning.fleet import find_target_slots
 from ridethrough.solver.objective import compute_live_value
 from ridethrough.transport.messages import Votes
 from ridethrough.transport.node import Instant
@@ -45,12 +49,6 @@ def is_worthwhile(base: State, change: MembershipChange, clusters: IntArray) -> 
         compute_live_value(base.specification.problem, mask) for mask in (was_live, is_live, was_live & ~is_exposed)
     )
     return total - remaining <= min(LOST_SHARES[item.symptom] for item in change.evacuations) * (total - unexposed)
-
-
-def _is_partly_evicted(state: State, target: str) -> bool:
-    epoch, inventory = state.epoch, state.specification.inventory
-    slots = set(find_target_slots(target, inventory, epoch))
-    return any(slots.intersection(find_target_slots(item.target, inventory, epoch)) for item in epoch.evacuations)
 
 
 class EvictionPolicy:
@@ -138,7 +136,7 @@ class EvictionPolicy:
             return "it would shed more value than it saves"
         members, slow = self._detector.members, frozenset(symptoms)
         groups = explain_lateness(state, slow, late | slow) if 2 * len(slow) <= len(members) else {}
-        if now.monotonic < self._next_time and not any(_is_partly_evicted(state, target) for target in groups):
+        if now.monotonic < self._next_time and not any(is_partly_evicted(state, target) for target in groups):
             return "the effect of the previous evacuation is awaited"
         removed = frozenset().union(*groups.values())
         max_count = MAX_UNEXPLAINED_SHARE * len(members - removed)  # of late workers that would remain

@@ -5,10 +5,11 @@ contributes its silence as a share of its own timeout, and the group has failed 
 therefore gets its whole timeout, and a domain of twelve a twelfth. See journal/detection.md.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Set
 from itertools import pairwise
 from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from ridethrough.model.arrays import IntArray
 from ridethrough.model.epoch import Epoch
@@ -56,6 +57,14 @@ class FailureGroups:
         largest = (item for item in whole if not any(item < other for other in domains))
         return failed.difference(*(members for item in largest for members in item))
 
+    def count_largest_group(self, keys: Set[int]) -> int:
+        """Return the most of `keys` that are members of one cluster or domain."""
+        cluster_counts = Counter(self.clusters[key] for key in keys if key in self.clusters)
+        domain_counts: Counter[int] = Counter()
+        for members, count in cluster_counts.items():
+            domain_counts.update(dict.fromkeys(self._cluster_domains[members], count))
+        return max([0, *cluster_counts.values(), *domain_counts.values()])
+
     def share_domain(self, first: Set[int], second: Set[int]) -> bool:
         """Return whether some member in `first` has a cluster or a domain in common with one in `second`."""
         clusters = [{self.clusters[key] for key in keys if key in self.clusters} for keys in (first, second)]
@@ -93,24 +102,51 @@ class FailureGroups:
         return {key for members in selected for key in members - followers if key in overdue}
 
 
+class _Targets(NamedTuple):
+    """The members of an epoch's clusters and domains, by name. An evicted slot has a negative key."""
+
+    evicted: frozenset[int]
+    clusters: dict[str, frozenset[int]]
+    domains: dict[str, tuple[frozenset[int], list[frozenset[int]]]]  # also by cluster, without the empty ones
+
+
+_targets: WeakKeyDictionary[State, _Targets] = WeakKeyDictionary()  # a slow host needs them on every slow tick
+
+
+def _get_targets(state: State) -> _Targets:
+    if (targets := _targets.get(state)) is None:
+        epoch, keys, domains = state.epoch, state.epoch.incarnations.copy(), {}
+        for item in epoch.evacuations:
+            for slot in find_target_slots(item.target, state.specification.inventory, epoch):
+                keys[slot] = keys[slot] or -1 - slot
+        evicted, clusters = frozenset(keys[keys < 0].tolist()), split_clusters(epoch, keys)
+        for name, indices in state.domain_clusters.items():
+            live = [clusters[index] for index in indices if clusters[index]]
+            domains[name] = frozenset[int]().union(*live), live
+        targets = _targets[state] = _Targets(evicted, dict(zip(epoch.cluster_names, clusters, strict=True)), domains)
+    return targets
+
+
+def is_partly_evicted(state: State, target: str) -> bool:
+    """Whether `target` is a cluster or a domain that has an evicted worker."""
+    evicted, clusters, domains = _get_targets(state)
+    return not evicted.isdisjoint(domains[target][0] if target in domains else clusters.get(target, ()))
+
+
 def explain_lateness(state: State, slow: frozenset[int], late: frozenset[int]) -> dict[str, frozenset[int]]:
     """Return the members of the smallest groups that together contain the `slow` members, by target.
 
     A cluster or domain is chosen only if some of its members are `late`, and most are `late` or `slow`. A domain's
     must be spread over its clusters. Evicted workers count as `late`, so a group does not leave piece by piece.
     """
-    epoch, groups = state.epoch, {}
-    keys = epoch.incarnations.copy()  # an evicted slot gets a negative one
-    for item in epoch.evacuations:
-        for slot in find_target_slots(item.target, state.specification.inventory, epoch):
-            keys[slot] = keys[slot] or -1 - slot
-    evicted, clusters = frozenset(keys[keys < 0].tolist()), split_clusters(epoch, keys)
+    epoch, (evicted, clusters, domains), groups = state.epoch, _get_targets(state), {}
     late, affected = late | evicted, late | evicted | slow
-    candidates: list[tuple[str, frozenset[int]]] = list(zip(epoch.cluster_names, clusters, strict=True))
-    for name, indices in state.domain_clusters.items():
-        live = [clusters[index] for index in indices if clusters[index]]
-        if sum(not affected.isdisjoint(members) for members in live) >= max((1 - MAX_UNEXPLAINED_SHARE) * len(live), 2):
-            candidates.append((name, frozenset().union(*live)))
+    candidates = [(name, members) for name, members in clusters.items() if not slow.isdisjoint(members)]
+    for name, (members, live) in domains.items():
+        if 2 * len(members & affected) > len(members):
+            affected_count = sum(not affected.isdisjoint(item) for item in live)
+            if affected_count >= max((1 - MAX_UNEXPLAINED_SHARE) * len(live), 2):
+                candidates.append((name, members))
     for name, members in sorted(candidates, key=lambda item: (-len(item[1] & affected), len(item[1]))):
         if 2 * len(members & affected) > len(members) and not (slow.isdisjoint(members) or late.isdisjoint(members)):
             groups[name], slow, affected = members - evicted, slow - members, affected - members
