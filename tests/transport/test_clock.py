@@ -35,3 +35,15 @@ def test_a_clock_that_was_never_synchronized_ignores_a_step():
     clock = FleetClock()
     times = [clock.convert_time(now).wall for now in (Instant(0.0, 100.0), Instant(1.0, 9000.0), Instant(2.0, 102.0))]
     assert times == [100.0, 101.0, 102.0] and not clock.is_synchronized
+
+
+def test_the_retries_of_a_slow_placer_s_replies_back_off():
+    clock, link, request_times = FleetClock(), RecordingLink(), []
+    clock.convert_time(Instant(0.0, FLEET_OFFSET))
+    clock.add_link(link, 0.0)
+    for now in (step / 2 for step in range(1, 121)):
+        while link.messages:
+            request_times.append(request_time := link.messages.pop().request_time)
+            clock.record_reply(link, TimeReply(request_time, 500 + request_time, None), now)
+        clock.advance(now)
+    assert len(request_times) <= 8 and request_times[-1] > 40

@@ -19,7 +19,8 @@ logger = logging.getLogger(__name__)
 CLOCK_TOLERANCE = 0.02
 MAX_CLOCK_ERROR = 0.4  # a host clock that is further from fleet time is reported
 SYNCHRONIZATION_INTERVAL = 20.0
-RETRY_INTERVAL = 1.0  # after a round trip above MAX_PRECISE_ROUND_TRIP
+# After a round trip above MAX_PRECISE_ROUND_TRIP. It doubles, or a fleet's retries would keep a busy placer slow.
+RETRY_INTERVAL = 1.0
 MAX_PRECISE_ROUND_TRIP = 0.1
 MAX_MEDIAN_COUNT = 64  # of the latest links; a client has one to each placer for each of its pipelines
 
@@ -32,6 +33,7 @@ def measure_distance(value: float, bounds: Bounds) -> float:
 @dataclass(slots=True)
 class _Source:
     next_request_time: float = -math.inf
+    retry_interval: float = RETRY_INTERVAL
     is_answered: bool = True
     skew: Bounds | None = None  # the placer's monotonic clock minus this one
     fleet_offset: Bounds | None = None  # fleet time minus this monotonic clock
@@ -80,7 +82,10 @@ class FleetClock:
                 low, high = max(low, source.skew[0]), min(high, source.skew[1])
             source.skew, source.is_answered = (low, high), True
             if high - low > MAX_PRECISE_ROUND_TRIP:
-                source.next_request_time = now + RETRY_INTERVAL
+                source.next_request_time = now + source.retry_interval
+                source.retry_interval = min(2 * source.retry_interval, SYNCHRONIZATION_INTERVAL)
+            else:
+                source.retry_interval = RETRY_INTERVAL
             self._next_request_time = min(self._next_request_time, source.next_request_time)
             self._answered_links.append(link)
         if source.skew is not None and reply.fleet_offset is not None:
