@@ -86,7 +86,7 @@ def create_fleet(arguments):
 if __name__ == "__main__":
     parser = virtual_fleet.create_parser(__doc__)
     parser.add_argument("--clusters", type=int, default=5000)
-    parser.set_defaults(slow_share=0.0, rest=5.0, outage=2.0)
+    parser.set_defaults(slow_share=0.0, stolen_share=0.0015, rest=2.0, outage=2.0)
     options = parser.parse_args()
     virtual_fleet.prepare_process()
     virtual_fleet.run_benchmark(create_fleet(options), options)

@@ -106,7 +106,8 @@ class WorkerLinks:
         self._unrecalled = set(self._members if self.is_limited else ())
 
     def record_report(self, link: Link, incarnations: frozenset[int]) -> None:
-        if not self._unrecalled.isdisjoint(incarnations):
+        # `isdisjoint` iterates over the smaller set's table, which keeps the fleet's size after removals.
+        if any(map(self._unrecalled.__contains__, incarnations)):
             self._unrecalled -= incarnations
             link.send(Recall())
 
