@@ -10,6 +10,7 @@ have no link until a probe needs one; see `links.py`.
 import heapq
 import math
 import random
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 from ridethrough.model.epoch import Epoch
@@ -76,6 +77,7 @@ class FailureDetector:
         self._next_sample_time = 0.0
         self._domain_check_times: dict[int, float] = {}  # before which each is not checked again
         self._silent_clusters: dict[str, int] = {}  # nothing has arrived from them since this member went unreported
+        self._silent_counts: Counter[int | None] = Counter()  # of those that have members, by domain; None for all
 
     @property
     def probe_timeout(self) -> float:
@@ -148,6 +150,9 @@ class FailureDetector:
         self.lateness.set_epoch(epoch, self.members, now.monotonic)
         self._epoch, self._relay_addresses, self._groups = epoch, {}, None
         self._silent_clusters = {name: key for name, key in self._silent_clusters.items() if key in self.members}
+        self._silent_counts.clear()
+        for incarnation in self._silent_clusters.values():
+            self._count_silence(incarnation, 1)
         self.leaving_members &= self.members
         self.ballot.cancel_delay()
         self._report_timeout = MISSED_REPORT_FACTOR * epoch.report_interval
@@ -298,17 +303,13 @@ class FailureDetector:
 
     def _check_domains(self, accused: frozenset[int], now: Instant) -> None:
         """Check a whole domain once it has several silent clusters, and most of the fleet's. That saves a heartbeat."""
-        groups = self._get_groups()
-        for domain, clusters in groups.list_domains(accused):
-            if now.monotonic >= self._domain_check_times.get(domain, 0.0):
-                silent = {groups.clusters[key] for key in self._silent_clusters.values() if key in self.members}
-                if len(silent.intersection(clusters)) >= max(
-                    DOMAIN_CHECK_SHARE * len(clusters), len(silent) // 2 + 1, 2
-                ):
-                    probe_count = len(self._reports) * WITNESS_COUNT  # if every domain is checked
-                    self._domain_check_times[domain] = now.monotonic + probe_count / MAX_POLL_RATE
-                    for members in clusters:
-                        self._check_cluster(members, now)
+        for domain, clusters in self._get_groups().list_domains(accused):
+            min_count = max(DOMAIN_CHECK_SHARE * len(clusters), self._silent_counts[None] // 2 + 1, 2)
+            if self._silent_counts[domain] >= min_count and now.monotonic >= self._domain_check_times.get(domain, 0.0):
+                probe_count = len(self._reports) * WITNESS_COUNT  # if every domain is checked
+                self._domain_check_times[domain] = now.monotonic + probe_count / MAX_POLL_RATE
+                for members in clusters:
+                    self._check_cluster(members, now)
 
     def _compute_poll_interval(self, worker: WorkerState) -> float:
         polled_count = max(len(self._unreported) - len(self.ballot.failed), len(self.lateness.late))
@@ -325,10 +326,17 @@ class FailureDetector:
             self.sample_worker(incarnation, now)
 
     def _set_cluster_silent(self, worker: WorkerState, is_silent: bool) -> None:
-        if worker.identity is not None and is_silent:
+        if worker.identity is None:
+            return
+        self._count_silence(self._silent_clusters.pop(worker.identity.cluster, 0), -1)
+        if is_silent:
             self._silent_clusters[worker.identity.cluster] = worker.incarnation
-        elif worker.identity is not None:
-            self._silent_clusters.pop(worker.identity.cluster, None)
+            self._count_silence(worker.incarnation, 1)
+
+    def _count_silence(self, incarnation: int, change: int) -> None:
+        if members := self._list_neighbors(incarnation):
+            for domain in (None, *(index for index, _ in self._get_groups().list_domains(members))):
+                self._silent_counts[domain] += change
 
     def _sample_round_trip(self, now: Instant) -> None:
         self._next_sample_time = now.monotonic + SAMPLE_INTERVAL
