@@ -30,6 +30,9 @@ the figure depends on the machine.
 With the array data plane and the timeouts of [detection.md](../detection.md), that expected failure passed in two of two runs on two cores
 of a busy machine, and `full_size_solve` in one of them. The other run's assertion was not recorded, so R5 stays open.
 
+It has passed ever since, so the CPU time at rest is no longer the cause. That test is deleted: it was a speed measurement, and it could not fail.
+`full_size_solve` then passed on three cores of a loaded machine, and failed its deployment's assertion while two other fault tests shared them. The soak was not repeated.
+
 ## The slow-disk test's duration
 
 Its two waits allow 60 s each. In 12 runs they took up to 35 and 25 s, and an earlier run took 58 s in all. There were two causes:

@@ -1,8 +1,6 @@
 """Failures of placers and of their etcd members."""
 
 import asyncio
-import time
-from contextlib import suppress
 
 import psutil
 import pytest
@@ -11,7 +9,6 @@ from ridethrough.model.errors import RidethroughError
 from ridethrough.model.scenario import Action, Disk
 from ridethrough.testbed.cluster import ClusterOptions, LocalCluster
 from ridethrough.testbed.history.records import ChangeAcknowledged
-from ridethrough.testbed.scenario import ScenarioOptions, ScenarioRun
 from ridethrough.testbed.timeline import sleep_until
 from ridethrough.testbed.workload import make_grid_workload
 from tests.faults.harness import apply_action, count_moves, list_down_workers, run_scenario_file, run_script
@@ -146,29 +143,6 @@ async def test_a_full_size_solve_causes_no_election_and_no_false_detection(tmp_p
     assert [epoch.cause for epoch in outcome.list_epochs(0, 12) if epoch.solve_seconds] == ["deploy: torvane"]
     assert "rebalance" in [epoch.cause for epoch in outcome.list_epochs(14)]
     assert outcome.compute_loss(0, 11) == outcome.compute_loss(19) == 0
-
-
-@pytest.mark.xfail(reason="R5: this fleet needs over two cores even without a solve", raises=AssertionError)
-async def test_the_fleet_of_the_full_size_solve_fits_on_two_cores():
-    workload = make_grid_workload(readings_per_second=200_000, machines=1, utilization=0.97)
-    async with ScenarioRun(*workload, ScenarioOptions(cluster=ClusterOptions(placer_count=5))) as run:
-        await sleep_until(run.start_time + 2)
-        parents = list(map(psutil.Process, (await run.cluster.get_process_status()).process_ids.values()))
-        processes = {*parents, *(child for parent in parents for child in parent.children(recursive=True))}
-        cpu_seconds = {}
-
-        def get_cpu_seconds():
-            total = 0
-            for process in processes:
-                with suppress(psutil.NoSuchProcess):  # an operator's process exits when it moves
-                    cpu_seconds[process] = sum(process.cpu_times()[:2])
-                total += cpu_seconds.get(process, 0)
-            return total
-
-        start_time, start_cpu_seconds = time.monotonic(), get_cpu_seconds()
-        await asyncio.sleep(3)
-        core_count = (get_cpu_seconds() - start_cpu_seconds) / (time.monotonic() - start_time)
-    assert core_count <= 2
 
 
 async def test_a_slow_placer_does_not_succeed_a_crashed_leader(tmp_path):
