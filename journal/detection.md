@@ -93,6 +93,14 @@ Of 632 random schedules, 291 of them with `--monitors`, four failed. Two covered
 had five planned epochs in its idle period, and one lost 0.27 LCS to a cut 0.3 s after a rebalance.
 Their causes were not isolated, and the earlier detector was not run on the same seeds.
 
+Later, all eleven faults ran on two cores of a loaded machine, with 20 workers, 3 placers, faults of 25 s and heals of 20 s. Ten lost nothing: eight without an epoch, and
+`root_loss` and `narrow_domain` with four. `narrow_root_domain` lost 7.8 LCS in five epochs. Its repair took 35 ms, but after the heal every placer's store stalled for 20 s
+and a healthy domain was evicted. Other work probably shared those cores, but that was not established. A second run with 5 placers, on cores that other work
+certainly saturated, lost 8.9 to 45 LCS in each of four faults, with up to ten epochs. So evictions still cascade when the CPU time goes to processes other than the workers.
+
+`false_failures saturation --clusters 30 --workers-per-cluster 3 --operators 300` puts 90 workers on one core for 60 s. Seeds 1 and 2 had no epoch and no violation, at a
+coverage of 0.95 and 0.32.
+
 ## Wrong guesses
 
 - A score that leaks at a third seemed enough. A worker whose delay is near the limit is late in only 30% of its replies, so it stayed. With
@@ -111,6 +119,8 @@ Their causes were not isolated, and the earlier detector was not run on the same
 - **Votes still name workers.** Counting 2,400 of them takes 3 ms.
 - **The constants.** `placer/detection` and the worker's control plane have 71 instead of 90, against a goal of 30. Admission, the readmission backoff, the
   batching of failures and the observer clock are as they were, because a fault test depends on each of their rules.
+  With delivery they are 103, counting module-level constants with a numeric literal: 64 in `placer/detection`, 28 in `transport/delivery` and 11 in the worker's control plane.
+  None was removed. The readmission backoff doubles from 0.5 s, and an eviction's grows eightfold from 5 s because an idle target looks responsive, so one rule would change one of them.
 - **R3** is unchanged: its three expected failures remain.
 - **140 ms until half of 1,200 workers have the epoch.** With round trips of 20 ms, a silent failure needs up to 125 ms to be accused, 50 to
   be confirmed, and 50 for the votes, the commit and the distribution.

@@ -40,6 +40,17 @@ the slow hosts cause half as many reports again as the periodic ones, 800 probes
 **The full result's delay was not reproduced.** In the model a window is full 0.2 to 0.5 s after the activation. The second to fourth rows are candidates, since they
 are paid by exactly the workers that a repair selects, and many of those share a host.
 
+## 100,000 workers
+
+`python -m benchmarks.control_plane.largest_fleet` has 5,000 clusters and the tenfold pipeline, without readings. Only each cluster's three contacts run a worker's core,
+and the start is not charged. Hosts stall once in 20 s, as in the emulated benchmark. The target is a commit within 1 s of the loss of 20,000 workers.
+
+| | A placer at rest (cores) | Commit |
+|---|---|---|
+| At first | Saturated. Each report traversed the table of a set that had once held every worker. | None |
+| Without that | 0.40 | None within 1.8 s. Reports took half of each placer's time, and each accusation recounted all silent clusters. |
+| With counts by domain | 0.47 | LARGEST |
+
 ## Wrong guesses
 
 - The epoch's size. It has 540 kB, but a repair's delta has 3 to 5 kB, and a worker decodes and compiles it in 1.8 ms. With a standby epoch that is 15 kB and 6 ms.
