@@ -101,6 +101,11 @@ certainly saturated, lost 8.9 to 45 LCS in each of four faults, with up to ten e
 `false_failures saturation --clusters 30 --workers-per-cluster 3 --operators 300` puts 90 workers on one core for 60 s. Seeds 1 and 2 had no epoch and no violation, at a
 coverage of 0.95 and 0.32.
 
+`main_job.analytics run DIRECTORY cascade --scale 0.02 --clusters 10 --machine-cpu 0.25 --model-cpu 0.04 --warm-up 20 --settle 20` used 2.8 of four cores. One run lost nothing with
+the first domain. The second domain shed 8 operators, and no worker was evicted. Its mean LCS was 2.32 in 21 windows, of which the final shedding explains 1.91.
+The other 0.42 miss the target of 0.25: 0.31 are in the first window, whose repair took 0.58 s, and the rest in the next five. All domains shared the cores, so the
+survivors were not short of CPU time as they would be on separate machines.
+
 ## Wrong guesses
 
 - A score that leaks at a third seemed enough. A worker whose delay is near the limit is late in only 30% of its replies, so it stayed. With

@@ -52,7 +52,7 @@ and the start is not charged. Hosts stall once in 20 s, as in the emulated bench
 | With counts by domain | 0.47 | **1.64 s** after a crash, and **1.60 s** after a pause |
 
 The placers agree after 0.94 and 1.12 s, because each handles 20,000 workers one by one and votes by worker. Building and storing take the remaining 0.5 to 0.7 s.
-Half of the contacts have the epoch only after 3.4 to 3.6 s: its delta has 809 kB, nearly a whole epoch's 978, and was not examined. With stalls for 2% of the time, the placers
+Half of the contacts have the epoch only after 3.4 to 3.6 s: its delta has 809 kB, nearly a whole epoch's 978. Probably the previous epoch exceeds zstd's default window. With stalls for 2% of the time, the placers
 were saturated at rest; that was before both changes.
 
 ## Wrong guesses
