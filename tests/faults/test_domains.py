@@ -56,7 +56,10 @@ async def test_a_replaced_cluster_that_resumes_changes_no_result(tmp_path):
 
 async def test_a_flapping_cluster_causes_fewer_epochs_than_flaps(tmp_path):
     outcome = await run_scenario_file(tmp_path, "flapping_cluster")
-    assert 1 <= len(outcome.list_epochs()) <= 12
+    assert len(flap_epochs := outcome.list_epochs(0, 21)) <= 12
+    # Earlier stalls of this machine raise the timeout above 0.5 s. A flap that is no failure must then cost nothing.
+    assert flap_epochs or outcome.compute_loss(0, 20) == 0
+    assert "worker:cluster-001/0" in list_down_workers(outcome.get_epoch(25))
     assert len(outcome.list_epochs(10, 19)) <= 3
 
 

@@ -1,5 +1,5 @@
-# Nomad 3595. The cluster is paused for 0.5 s of every 1.5 s, 12 times.
-duration_s: 21
+# Nomad 3595. The cluster is paused for 0.5 s of every 1.5 s, 12 times, and then for longer than any timeout.
+duration_s: 27
 timeline:
   - {at_s: 1, action: pause, target: cluster-001}
   - {at_s: 1.5, action: resume, target: cluster-001}
@@ -25,3 +25,5 @@ timeline:
   - {at_s: 16.5, action: resume, target: cluster-001}
   - {at_s: 17.5, action: pause, target: cluster-001}
   - {at_s: 18, action: resume, target: cluster-001}
+  - {at_s: 21, action: pause, target: cluster-001}
+  - {at_s: 25, action: resume, target: cluster-001}
