@@ -298,6 +298,22 @@ def test_an_earlier_stall_of_one_worker_does_not_delay_the_failover_of_its_domai
     run_script(stall_then_fail, **FLEET | {"cluster_sizes": cluster_sizes, "quantum": 0.005, "rebalance_delay": 600.0})
 
 
+@pytest.mark.parametrize("duration", [0.5, 2.5])
+def test_a_flapping_cluster_is_removed_and_causes_fewer_epochs_than_flaps(duration):
+    """With the long pauses, only the growth of the readmission backoff limits the epochs."""
+
+    def flap_cluster(cluster):
+        observation, hosts, causes = Observation(cluster), list_workers(cluster, "c1"), []
+        for _ in range(12):
+            pause_hosts(cluster, hosts, duration)
+            cluster.scheduler.run_for(1.0)
+            causes.append(observation.list_causes())
+        assert CauseKind.FAILURE in causes[0]
+        assert len(causes[-1]) <= 12 and len(causes[-1]) - len(causes[5]) <= 3
+
+    run_script(flap_cluster, **FLEET)
+
+
 def test_workers_rejoin_if_the_only_member_has_a_broken_data_path():
     def restart_other_workers(cluster):
         Observation(cluster)
