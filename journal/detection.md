@@ -97,6 +97,7 @@ Later, all eleven faults ran on two cores of a loaded machine, with 20 workers, 
 `root_loss` and `narrow_domain` with four. `narrow_root_domain` lost 7.8 LCS in five epochs. Its repair took 35 ms, but after the heal every placer's store stalled for 20 s
 and a healthy domain was evicted. Other work probably shared those cores, but that was not established. A second run with 5 placers, on cores that other work
 certainly saturated, lost 8.9 to 45 LCS in each of four faults, with up to ten epochs. So evictions still cascade when the CPU time goes to processes other than the workers.
+A third run, with 5 placers on four cores, lost nothing to `narrow_root_domain` and `root_loss`. They had eight epochs, against a target of six, and four.
 
 `false_failures saturation --clusters 30 --workers-per-cluster 3 --operators 300` puts 90 workers on one core for 60 s. Seeds 1 and 2 had no epoch and no violation, at a
 coverage of 0.95 and 0.32.
