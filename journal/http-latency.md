@@ -79,7 +79,7 @@ Staying at one gateway has the shortest tail, but leaves a sender two open conne
 | The most CPU time that a host lost to other tenants | | 49% | 27% | 54% | 55% |
 
 **Both targets are missed, and forwarding did not improve in a fault.** The three forwarded runs follow the machines more than the code: the third had four evacuations of slow clusters.
-No sum or coverage was wrong. That third run had one violation: a provisional classifier result at 34% coverage raised an alert with a score of 4.35, on a deviation of 0.02 sigma. Its cause was not found.
+No sum or coverage was wrong. That third run had one violation: a provisional classifier result at 34% coverage raised an alert with a score of 4.35, on a deviation of 0.02 sigma. Its cause is [W180](bugs/W180-young-trend-extrapolated-across-a-gap.md).
 
 With `paired-http`, the windows around the fault cost 0.16 and 0.12, and later epochs and slow hosts the rest. Its rows leave in time, so the losses are downstream of the gateways.
 

@@ -97,6 +97,26 @@ def test_a_young_baseline_of_many_sources_finds_95_percent_of_the_steps_after_a_
     assert has_alert[-3:].any(axis=0).mean() >= 0.95 and has_alert[:-3].mean() <= 0.001
 
 
+@pytest.mark.parametrize("gap_windows", [5, 14, 25])
+@pytest.mark.parametrize("warmup_start", [0, 100])
+def test_a_step_at_the_end_of_a_warmup_raises_no_alert_after_a_gap(warmup_start, gap_windows):
+    gap_start = warmup_start + 11
+    gap_end = gap_start + gap_windows
+    values = np.random.default_rng(27).normal(100, 1, (gap_end + 5, 300, 9))
+    values[gap_start - 3 : gap_start] += 6 / math.sqrt(9)
+    values[gap_end:] = 100
+    is_covered = np.ones(values.shape, bool)
+    is_covered[60:warmup_start] = is_covered[gap_start:gap_end] = False
+    has_alert, is_scored = find_alerts(values, is_covered)
+    assert is_scored[gap_end:].all() and not has_alert[gap_end:].any()
+
+
+def test_a_trend_that_is_learned_across_many_gaps_rarely_alerts():
+    generator = np.random.default_rng(28)
+    values = generator.normal(100, 1, (120, 600, 9)) + 0.1 * np.arange(120)[:, None, None]
+    assert measure_false_alerts(values, (generator.random((120, 600, 1)) < 0.5).repeat(9, axis=2)) <= 3
+
+
 @pytest.mark.parametrize(("level", "noise"), [(0.0, 1e-7), (1e9, 100.0), (1e18, 1e16), (0.0, 1e99)])
 def test_steps_are_found_at_any_magnitude(level, noise):
     values = np.random.default_rng(14).standard_normal((60, 20, 9))

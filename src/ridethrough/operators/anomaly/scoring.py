@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from ridethrough.model.arrays import BoolArray, FloatArray
+from ridethrough.model.arrays import BoolArray, FloatArray, IntArray
 from ridethrough.operators.anomaly.quantization import compute_min_deviations, learn_resolutions
 from ridethrough.operators.anomaly.series import (
     LEVEL,
@@ -102,8 +102,10 @@ class ScoredWindow:
             # A change over several windows is scaled to the variance of one window's, as if there had been no gap.
             rows, inputs = self._groups.select_series(is_stale)
             ages = self._ages[rows]
-            changes = self._changes[rows] - (1 + (ages - 1) * variation.trend_weights[inputs]) * series.trend[rows]
+            extrapolations = (ages - 1) * variation.trend_weights[inputs] * series.trend[rows]
+            changes = self._changes[rows] - series.trend[rows] - extrapolations
             _wrap_angles(changes, is_angle[rows[0]])
+            changes += self._compute_refuted_shares(inputs, changes, extrapolations)[inputs] * extrapolations
             ratios = np.minimum(ages**2, variation.gap_ratios[inputs] + variation.gap_growths[inputs] * ages**2)
             residuals[STEP][rows] = scaled = changes / np.sqrt(ratios)
             np.add.at(self._discarded_changes, inputs, changes - scaled)
@@ -111,6 +113,23 @@ class ScoredWindow:
         np.copyto(residuals[RAMP], residuals[STEP], where=is_stale)
         residuals *= self._mask
         self._sums = self._groups.sum_rows(residuals)
+
+    def _compute_refuted_shares(
+        self, inputs: tuple[IntArray, IntArray], changes: Array, extrapolations: Array
+    ) -> FloatArray:
+        """Return, by metric and input, the share of the trends' `extrapolations` across a gap that did not occur.
+
+        An immature baseline's trend may be a step that has ended, so the share that leaves the smallest change counts.
+        A change within one deviation refutes nothing: removing noise of only one sign would bias a real trend.
+        """
+        change_sums, extrapolation_sums = np.zeros((2, *self._discarded_changes.shape))
+        np.add.at(change_sums, inputs, changes)
+        np.add.at(extrapolation_sums, inputs, extrapolations)
+        is_refutable = ~self._variation.is_mature & (np.abs(change_sums) > self._variation.deviations[STEP])
+        is_refutable &= change_sums * np.sign(extrapolation_sums) < 0
+        sizes = np.abs(extrapolation_sums)
+        shares: FloatArray = np.minimum(np.abs(change_sums), sizes) / np.where(is_refutable, sizes, np.inf)
+        return shares
 
     def _compute_rounding(self) -> tuple[FloatArray, FloatArray]:
         """Rounding is considered only where it could matter."""
