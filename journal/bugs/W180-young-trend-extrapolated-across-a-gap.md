@@ -34,11 +34,8 @@ The share of those steps that were found changed by at most 0.1 points. `python 
 **Cost.** Before maturity, a step against a real trend is hidden if it falls into a gap. With a trend of 0.3 sigma per window and 20 learned windows,
 33% instead of 66% are found after a gap of 3 windows, and none instead of 46% after 15. Mature baselines are unaffected.
 
-**What remains.**
-
-- About 1 in 1,000 inputs with such a step still alerts below one sigma, also without a gap. All of those results had `warming_up` set. The checker still reports them.
-- Unchanged by this fix: the allowance for a young trend lasts 40 windows, but a baseline is mature after 25. With a trend of 0.6 sigma per window or more,
-  no six-sigma step was found after 27 windows. With 1 sigma per window, 28% were found after 35.
+**What remains.** About 1 in 1,000 inputs with such a step still alerts below one sigma, also without a gap. All of those results had `warming_up` set.
+The checker still reports them. The measurements also found [W181](W181-young-trend-hides-steps.md).
 
 **Test.** `tests/operators/test_classifier.py`: `test_a_step_at_the_end_of_a_warmup_raises_no_alert_after_a_gap` and
 `test_a_trend_that_is_learned_across_many_gaps_rarely_alerts`.

@@ -292,6 +292,16 @@ def test_95_percent_of_the_steps_are_found_in_the_first_window_without_warming_u
     assert find_alerts(values)[0][first_windows, np.arange(shape[1])].mean() >= 0.95
 
 
+@pytest.mark.xfail(reason="W181: the allowance for a young trend outlasts maturity", raises=AssertionError, strict=True)
+def test_a_trending_input_is_warming_up_until_95_percent_of_its_steps_are_found():
+    values = np.random.default_rng(29).normal(100, 1, (42, 4000, 4)) + 0.5 * np.arange(42)[:, None, None]
+    is_warming_up = score_windows(values)[1]
+    assert is_warming_up[-1].mean() <= 0.02
+    first_windows = np.where(is_warming_up[-1], 41, is_warming_up.argmin(axis=0)), np.arange(4000)
+    values[first_windows] += 6 / 2
+    assert find_alerts(values)[0][first_windows].mean() >= 0.95
+
+
 @pytest.mark.parametrize(("parameters", "noise", "expected_count"), [({"warmup_windows": 12}, 1, 12), ({}, 0, 10)])
 def test_a_declared_warmup_and_that_of_a_constant_input_await_no_maturity(parameters, noise, expected_count):
     grid = Grid(26, 1)
