@@ -354,3 +354,19 @@ log of the alarm instead of that refusal. The same reviewer found the original w
 - The simulation's idle check allows a fourth epoch, only if the four are an adjustment and a rebalance with their preparations. The
   limit of 3 predates preparations, and 0.2.2 exceeds it in that way with seed 8 of the paused domain's test.
 - `test_wait_times.py` runs slow operators instead of bounding a leaf's latency. It keeps the bound of 600 ms for the case that met it.
+
+## Review of the test changes from 5ef356a to 8233c56
+
+By a model that wrote none of them. Commits that only add tests or adapt helpers are omitted.
+
+| Change | Verdict |
+|---|---|
+| 5ef356a, 61353f0 | No test changed. Each new test fails without its fix. No test covers 5ef356a's two changes to the reconciler; reading found no defect. |
+| becfa65: Kafka's plaintext checks become a plugin | Both triggers are carried over. Since d6eb947, that test is skipped without a user and a network namespace, also in CI. |
+| 81d7789: Kafka tests send keys | Stricter for truncation. **Looser by design** for availability: a source without a key or a rate now needs every partition. It had dropped the case of a changing key, which d6eb947 fixes and tests. |
+| 4491dfd: seven expected failures of W3, W71 and W78 | **The new tests assert the former outcome,** so these are limits and no fixes. W3 and a replica's crash cannot be distinguished from a correct run. W78 and a lagging replica are trade-offs. |
+| 139b69e: the simulation's monitor excuses a lease refusal | **Looser,** in every schedule. Since a7c5cfa, one domain's failure does not excuse it. |
+| 254f520: 30 ms before further claims | The original depended on three leaves answering within one poll. It still requires no further epoch. |
+| 1ac9872: R5's expected failure is deleted | It could not fail |
+| ddfeb76: a flapping cluster need not cause an epoch | The original was wrong, since the timeout may exceed the pauses. In such a run the limits check nothing, so feba006 adds a simulation, which fails if the backoff does not grow. |
+| dd0df14 | It deletes two tests with their mechanism, which had not been released |
