@@ -103,3 +103,17 @@ shed for 22 s, although the steady load is a third of a core. Handshakes yield t
 
 Five cores cannot carry the senders at 50 frames/s: with 12,000 devices, three alternating runs gave LCS 2.3 to 3.6 before and 2.4 to 3.6 after. With 19,000 devices at 10 frames/s, on a host
 with a load average of 66 to 89, two alternating runs gave 4.03 and 4.23 before, and 3.15 and 3.87 after. The changes were not separated.
+
+## A backlog limited the takeover's batches
+
+On an idle machine the takeover of 19,000 devices no longer ended within 10 s, where it had taken 3.95 s. Nobody had timed it since a batch was limited to 32 KiB from devices that
+are not yet steady, so that concentrators' configurations would not block the loop. A device's backlog counted too. After 2 s that left a few devices in each batch, whose fixed cost
+then delayed the rest and grew their backlogs. A configured device now counts one frame.
+
+| `benchmarks.ingestion.device_takeover`, one machine | Full coverage from, s | LCS |
+|---|---|---|
+| b72ab3b, before that limit | 4.95, 3.95 | 3.4, 2.9 |
+| With the limit | 5.95, over 10, 6.95 (profiled) | 3.9, over 6.0, 3.5 |
+| With only this change added | 3.95, 2.95, 2.95 | 2.4, 2.3, 2.2 |
+
+On another idle VM, three alternating runs with the limit lost 8.6 to 8.7 LCS in ten windows before this file's other changes, and 6.0 to 7.4 with them.

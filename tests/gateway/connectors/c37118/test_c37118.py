@@ -4,7 +4,7 @@ import math
 import socket
 import struct
 from binascii import crc_hqx
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import numpy as np
 import pytest
@@ -447,6 +447,20 @@ def test_polling_leaves_everything_but_ordinary_data_frames_to_the_session(tail)
         device.sendall(DATA_FRAME * 2 + tail)
         _, frames, [(_, start, end)] = poller.poll_sockets(np.arange(1))
     assert (frames.tolist(), poller.buffer[start:end].tobytes()) == ([[0, 0], [0, len(DATA_FRAME)]], tail)
+
+
+@pytest.mark.parametrize(("is_configured", "expected_count"), [(True, 20), (False, 8)])
+def test_a_batch_is_limited_by_new_configurations_and_not_by_backlogs(is_configured, expected_count):
+    poller = SocketPoller(20)
+    with ExitStack() as stack:
+        for index in range(20):
+            device, gateway = map(stack.enter_context, socket.socketpair())
+            poller.open_socket(index, gateway.fileno(), STREAM_ID, is_datagram=False)
+            if is_configured:
+                poller.configure_socket(index, decode_configuration(CONFIGURATION_FRAME))
+            device.sendall((DATA_FRAME * 4096)[:4096])
+        count, _, remainders = poller.poll_sockets(np.arange(20))
+    assert count == len(remainders) == expected_count
 
 
 @settings(derandomize=True, deadline=None, database=None)

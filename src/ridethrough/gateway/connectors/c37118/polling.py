@@ -199,7 +199,8 @@ def _poll_sockets(
             remainders[remainder_count, 0] = index
             remainders[remainder_count, 1], remainders[remainder_count, 2] = start, end
             remainder_count += 1
-            unsteady_bytes += 0 if is_steady[index] else end - start
+            if not is_steady[index]:  # mapping costs by station, and a backlog of frames adds little to that
+                unsteady_bytes += entry["frame_size"] or end - start
             if unsteady_bytes >= _MAX_UNSTEADY_BYTES:
                 break
     return count, frame_count, remainder_count
