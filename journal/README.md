@@ -22,7 +22,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Design review](design-review.md)
 - [Timeouts that follow stalls, groups and deadlines](detection.md)
 - [Detours](detours.md)
+- [Devices through a power domain's loss](device-failover.md)
 - [Loading and validating documents](document-loading.md)
+- [Figures that predate the last runs](earlier-figures.md)
 - [The estimate of a total](estimate.md)
 - [Evacuating slow groups](evacuation.md)
 - [Repair alone, contingency epochs or a standby epoch](failover-designs.md)
@@ -36,6 +38,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Gateway: gaps in an input](gateway-gaps.md)
 - [Gateway ingest: formats and speed](gateway-ingest.md)
 - [Gateways as members, and their HTTP shards](gateway-membership.md)
+- [A gateway's result stream, archive and Kafka output](gateway-outputs.md)
 - [Gateway: overload by value](gateway-overload.md)
 - [Gateway redundancy and repeated input](gateway-redundancy.md)
 - [The cost of an HTTP request on the array data plane](gateway-request-costs.md)
@@ -44,6 +47,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Held values](held-values.md)
 - [The history checker](history-checker.md)
 - [Forwarding of HTTP readings](http-forwarding.md)
+- [HTTP at a 250 ms deadline](http-latency.md)
 - [A state's in-sync replicas](in-sync-replicas.md)
 - [The joint solver for a primary and a standby epoch](joint-solver.md)
 - [Mapped JSON](json-mapping.md)
@@ -67,9 +71,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Removing the placer's tuning mechanisms](placer-tuning.md)
 - [Do the restore and replacement procedures survive a fault at each step?](procedure-faults.md)
 - [The promise check's unexplained entries](promise-check-entries.md)
+- [The promise check of 0.3.0](promise-check.md)
 - [Figures of frame protocol 1](protocol-1-figures.md)
 - [Recovery: from a fault to a full result](recovery.md)
 - [Reducing in the producer](reduced-batches.md)
+- [The reproduction scripts of fixed bugs on 0.3.0](regression-scripts.md)
 - [A placer's links and work follow the clusters](relayed-workers.md)
 - [Unprepared repairs, and the cost of a rebalance](repair-latency.md)
 - [Replay](replay.md)
@@ -79,6 +85,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Minimizing the shortfall probability](shortfall.md)
 - [Deterministic simulation](simulation.md)
 - [Coarsening, the move cache and the output ranking](solver-coarsening.md)
+- [Solver guarantees](solver-guarantees.md)
 - [Full derivations of the solver's guarantees](solver-proofs.md)
 - [Rebalancing in bounded steps](solver-rebalance.md)
 - [Repair, shedding and packing](solver-repair.md)
@@ -101,3 +108,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Transport, epoch encoding and authentication](transport.md)
 - [The tree approximation](tree-approximation.md)
 - [Unconfirmed leads](unconfirmed-leads.md)
+- [A whole fleet on a virtual clock](virtual-fleet.md)

@@ -248,3 +248,75 @@ last leaves were on VMs that lost a fifth of their CPU time. This run had the sm
 **Question.** With protection restored in steps and the changes to both gateway inputs, does the fast workload ride through every kind of fault at five phases? What do the
 conditions cost that never ran at full size: no placers, stalls, a second domain, and 40 ms with packet loss? One machine carries only 480 workers with delayed links, and a
 fault saturates it.
+
+80 VMs at ddfeb76, seed 2, 140 core-hours: 60 for the clusters, 10 for gateways, 5 for placers, 4 for the load and a subscriber. Each domain's two most reliable clusters had 8 cores
+instead of 4, because the root's VM had saturated in every earlier run. So the figures differ from run 7 in hardware too. None of 61,746 results had a violation.
+
+| Phase: half, 90%, last | 8 producers | No standby epoch | C37.118 | HTTP to two gateways | Forwarded HTTP | Limit |
+|---|---|---|---|---|---|---|
+| Producers or gateways have sent their rows | 8, 20, 22 | 6, 25, 26 | 39, 48, 52 | 45, 61, 66 | 123, 152, 169 | 1 |
+| Workers with only leaves have sent | 24, 35, 48 | 23, 40, 47 | 55, 67, 90 | 57, 69, 89 | 115, 166, 191 | 12 |
+| The other workers have sent, classifiers too | 38, 53, 84 | 29, 53, 82 | 69, 91, 153 | 70, 94, 139 | 130, 183, 242 | 33 |
+| The subscriber has the result; slowest 1% | 81; 147 | 85; 122 | 121; 181 | 129; 218 | 224; 225 | 44 |
+| Frames per window | 4,470 | 2,405 | 7,212 | 5,614 | 5,734 | |
+| Workers' cores; waiting for a core | 18.6; 5.2 | 12.0; 3.4 | 27.3; 11.0 | 23.1; 7.5 | 26.9; 11.8 | |
+| Gateways' cores | | | 4.7 | 3.9 | 5.5 | |
+| The median host is busy; most CPU time lost | 13%; 18% | 9%; 25% | 20%; 48% | 17%; 35% | 16%; 49% | |
+
+No host waited for its disk. The last leaves were mostly on hosts that lost 10 to 49% of their CPU time.
+
+| The root's power domain, producers: half, 90%, last | First crash | First pause | First partition | Limit |
+|---|---|---|---|---|
+| Placers agree | 32 | 171 | 179 | 40 |
+| Placers send the epoch | 171 | 229 | 341 | 59 |
+| Workers have activated it | 200, 222, 328 | 259, 274, 313 | 376, 401, 452 | 69 |
+| The subscriber has a full result | 422 | 421 | 965 | 113 |
+
+Fifteen faults followed each other every 18 s, in the order of this table's columns and then its rows. Each cell has the LCS until the next fault, and the lowest window.
+
+| Phase of the window | Crash | Pause | Partition |
+|---|---|---|---|
+| 0.05 | 0.023; 93% | 0.037; 88% | 0.089; 65% |
+| 0.25 | 0.060; 76% | 0.073; 82% | 0.173; 75% |
+| 0.5 | 0.102; 79% | 0.100; 70% | 0.202; 2% |
+| 0.75 | 0.053; 90% | 0.135; 42% | 0.082; 80% |
+| 0.95 | 0.076; 81% | 0.520; 32% | 0.150; 55% |
+
+**No window was missing, but only the first fault met a fully protected pipeline.** The steps restore 80 to 89%, and the rebalance that restores 92% comes about 12 s after a return. It was committed
+four times in all, each time within a second of the next fault. The worst fault came while a slow cluster was evacuated. The run had 121 epochs, most of them steps.
+
+Each classifier lost 3.9 to 4.9 LCS in all. For the one that was traced, 82% of that was within a second of a fault, often as three windows without any result. Why its copy in the standby epoch
+did not produce them was not found.
+
+The other conditions are in [the benchmarks](../docs/benchmarks.md). Two details:
+
+- With every placer crashed beside the root's domain, all 133 windows had 92.6%. The placers restarted after 6 s, and needed 7 s more for the repair.
+- The second domain was fixed in advance, by where the offline plan puts the two roots. The crashes hit both, and one window was missing. The pauses lost nothing, so they had probably missed the roots.
+
+### What stands in the way now
+
+| Gap | Measurement |
+|---|---|
+| LCS 0.02 even for a protected fault | Three windows at 92.6% cost 0.022. The workers would need the repair within 150 ms, and have it after 200. |
+| Faults in succession | Above. Larger steps saturated the root's VM. |
+| Forwarded HTTP | Its rows leave 123 to 169 ms after a window's end, with gateways at 0.55 cores. See [where a request's time goes](http-latency.md). |
+| 40 ms with loss | Some of 4,900 frames are lost in nearly every window, so results wait for the release time, and a repair has no slack left. |
+| 12 cores, not 8 | As in run 7: 2,400 frames per window, at about 500 µs of the workers' CPU time each, heartbeats included. |
+
+## The final source against its predecessors
+
+`scenario` with the reference workload of seed 912, 1,200 workers and 5 placers on one 32-core VM, alternating. The root's domain is crashed, paused and partitioned. No run had a violation.
+The first pair's host was contended: its CPUs waited 175 to 1,016 s per run, and in the second pair 0.5 to 118 s.
+
+| Three runs each | c8742e7 | ddfeb76 | 5ea35c4 | 2eb7f53 |
+|---|---|---|---|---|
+| Cores of the whole machine | 10.2, 8.6, 8.9 | 6.1, 5.5, 4.8 | 9.3, 6.6, 8.3 | 4.6, 4.0, 4.5 |
+| Anonymous memory, GB | 11.3, 11.0, 11.0 | 18.6, 18.6, 18.5 | 16.5, 16.2, 16.8 | 18.4, 18.3, 18.3 |
+| Median latency, ms | 313, 153, 179 | 112, 85, 99 | 199, 111, 141 | 46, 44, 43 |
+| LCS | 1.03, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Recovery from the crash, s | 1.30, 0.78, 0.82 | 0.95, 0.68, 0.87 | 0.81, 0.67, 0.81 | 0.50, 0.42, 0.43 |
+| From the pause | 0.64, 0.34, 0.52 | 0.59, 0.44, 0.48 | 0.54, 0.80, 0.53 | 0.33, 0.31, 0.32 |
+| From the partition | 1.33, 0.44, 0.57 | 0.52, 0.36, 0.48 | 0.67, 0.54, 0.57 | 0.33, 0.32, 0.29 |
+| Epochs | 23, 12, 11 | 16, 16, 16 | 12, 12, 13 | 16, 18, 17 |
+
+The solver's expected loss is the same as at 5ea35c4, within 0.005 points, in three alternating runs of six problems. So is the CPU time for JSON from Kafka: 0.40 to 0.42 s per million readings, against 0.38, 0.40 and 0.56.

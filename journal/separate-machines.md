@@ -25,7 +25,7 @@ against 120 ms of round trips.
 |---|---|---|
 | P-256 for the key exchange | These hosts prefer P-384: 7.0 ms of CPU time per handshake, against 1.3 ms (X25519: 1.0 ms). With P-384 on 8 VMs, handshakes took over a second and healthy workers were evicted as silent. A host that prefers X25519 gains nothing | Yes |
 | A separate 60 s handshake timeout | With 2.5 s and P-384, 2 of 5 starting placers never became ready: their queued handshakes expired and were retried. With this change alone, all were ready in about 12 s | Yes |
-| Producers connect to workers with spare capacity (`experiments/spare_links.patch`) | New producer links fell from 400 to about 50, and median recovery from 0.87 to 0.81 s (6 faults each; worst 1.24 and 1.22 s). Links between workers dominate | No |
+| Producers connect to workers with spare capacity (`experiments/spare_links.patch`, for the source at 641c20b) | New producer links fell from 400 to about 50, and median recovery from 0.87 to 0.81 s (6 faults each; worst 1.24 and 1.22 s). Links between workers dominate | No |
 
 The first guess was that producers' lazy connections were the limit. They were the smaller part.
 

@@ -54,3 +54,28 @@ A repair then has to be replayed through the same hosts. So LCS 0 needs either t
 
 **Question.** Do the changes since the first run bring a domain's loss to LCS 0, and its commit to 0.3 s? The emulated benchmark has no data plane and no slow hosts, and
 32 cores hold only a tenth of the workers.
+
+**No.** The same layout at ddfeb76, on other VMs, took 173 core-hours. None of 1,125 results had a violation.
+
+| In ms after the fault | Crash | Pause | Partition | Limit |
+|---|---|---|---|---|
+| The placers agree on the first failure | 803 | 1,408 | 136 | 15 |
+| The leader's first commit | 1,440 | 2,310 | 310 | |
+| The whole repair is committed | 2,218 | 3,633 | 350 | |
+| Half; 90%; the last of the workers have activated it | 2,282; 2,498; 3,106 | 3,658; 3,756; 5,009 | 400; 530; 1,187 | 27 |
+| The last worker sends its first record | 4,545 | 4,948 | 3,506 | 32 |
+| The subscriber has a full result | 5,909 | 6,260 | 5,367 | 46 |
+| LCS until the next fault | 3.4 | 3.6 | 1.4 | 0 |
+
+Without a fault, a result takes 282 ms, and the slowest 1% 638. Half, 90% and the last of the leaves' workers have sent after 29, 70 and 239 ms. Workers use 62 cores and wait for 132; the median host is 12% busy, and the last
+leaves are on hosts that lose 47 to 63% of their CPU time. A placer takes 0.93 cores.
+
+- **The crash and the pause were slower than in the first run.** Each needed two epochs, of which the second took 0.37 and 0.86 s to store, and three of the five placers' hosts lost 26 to 34% of their CPU time. Whether the new rule for
+  a failed domain contributed was not separated from that.
+- **The partition shows the best case:** a prepared repair was built in 40 ms and stored in 50. It still cost 1.4 LCS, because the last workers sent their first record 2.3 s after the last activation.
+  That delay is now located between a worker's activation and its first inputs or outputs, but not explained.
+- Slow hosts were evacuated nine times, four of them before the load's first window.
+
+The run on 1,000 machines was to follow once this one holds, and was not made.
+
+On one 32-core machine with two workers in each cluster, the same faults cost 7.7, 3.3 and 1.3 LCS, and the first windows 2.6 more. Other work had three of the cores.
